@@ -1,4 +1,3 @@
-# Expected to fail: in the flood
 # Processors: 4
 """A flood of pixels must not stop capped campaigns, though bidders take it faster than the store does.
 
