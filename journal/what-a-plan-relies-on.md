@@ -18,6 +18,10 @@ A group's members are in all shards, and its write is decided in the first. That
 
 **How we know.** The property test takes its fields from the API's description, and fails if one has no values to write. Its model is 200 lines that know nothing of plans or pins. Rivals run inside the hook before each commit, so a history depends only on its seed.
 
+The simulator's late edits end with 20 s of guarded writes, and a mutant removes each of the two checks of a campaign's guard. The first seed catches both. That phase comes last, so each seed's earlier history is as it was.
+
 ## Keys still leave out the path
 
 A review asked for the path in every idempotency key, lest two routes build the same text. We read every route that makes a key, and none can: each names its object, and its kind by a prefix or by the shape of its body. A new derivation would do harm now. A repeat that reaches an older node, or that comes just after `ledger upgrade`, would be taken for a new write and could undo a pause. Looking both keys up would make each keyed edit read the books of every shard. So it waits until commands can carry two keys.
+
+A second reader, which was a model, went through those routes again and agreed. The nearest miss is a model's removal, whose text is its bare name, beside `audience ID` and `user NUMBER`. No model's name can hold a space, so no write is lost by it. A new route must bring a prefix of its own.

@@ -2,6 +2,7 @@ package org.tamberlane.simulator.check;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
+import org.tamberlane.books.command.Guard;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.wins.WinRow;
@@ -26,8 +28,8 @@ import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.world.Observer;
 
 /**
- * Requires a shard to refuse exactly the writes that would loosen what was set after their sender read. It goes by its own
- * list of commits, and never looks into a position.
+ * Requires a shard to refuse exactly the writes that would loosen what was set after their sender read, or whose guards
+ * no longer hold. It goes by its own list of commits, and never looks into a position.
  */
 public final class FenceChecks implements Observer {
     private static final String SWITCH = "";
@@ -102,12 +104,37 @@ public final class FenceChecks implements Observer {
                                 && isSetSince(
                                         readingByCommand.get(edit),
                                         set -> set.subject.equals(sent.id()) && set.parts.contains(part)));
-        require(isLate, !result.outcomes().getFirst().stored(), edit);
-        if (!isLate) {
+        boolean isRefused = isLate || (before != null && hasLostItsBasis(edit, named, before, after));
+        require(isRefused, !result.outcomes().getFirst().stored(), edit);
+        if (!isRefused) {
             appliedKeys.add(edit.key());
             campaigns.put(sent.id(), after);
             settings.add(new Setting(sent.id(), named, before == null || !before.sameSettings(after)));
         }
+    }
+
+    /** The only field that guards keep here is the pacing. Any edit may have set the names, which have no marks. */
+    private boolean hasLostItsBasis(EditCommand.Edit edit, Set<Part> named, Campaign before, Campaign after) {
+        CampaignWrite write = edit.writes().getFirst();
+        Guard guard = write.guard();
+        if (guard == null) {
+            return false;
+        }
+        if (!guard.kept().isEmpty()
+                && before.pacing() != write.campaign().outline().pacing()) {
+            return true;
+        }
+        boolean renames = !before.naming().equals(after.naming());
+        Set<Part> marked = EnumSet.complementOf(EnumSet.of(Part.NAME, Part.LABELS));
+        if (!renames) {
+            marked.retainAll(named);
+        }
+        return guard.refusesOvertaken()
+                && !before.sameSettings(after)
+                && isSetSince(
+                        readingByCommand.get(edit),
+                        set -> set.subject.equals(before.id())
+                                && ((renames && set.changed) || !Collections.disjoint(set.parts, marked)));
     }
 
     private void check(EditCommand.Switch turn, Result result) {

@@ -12,12 +12,15 @@ import org.tamberlane.books.command.Command;
 import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.EditPosition;
 import org.tamberlane.books.command.FileRows;
+import org.tamberlane.books.command.Guard;
+import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.Money;
 import org.tamberlane.campaign.Naming;
 import org.tamberlane.campaign.codec.PackedCampaign;
+import org.tamberlane.campaign.json.NamedFields;
 import org.tamberlane.simulator.check.FenceChecks;
 import org.tamberlane.simulator.check.Stall;
 import org.tamberlane.simulator.check.Tally.Figure;
@@ -40,6 +43,7 @@ final class LateEditsScript extends Script {
     private final ShardLog shard = world.shards().getFirst();
     private long lastKey = 1_000;
     private int restores;
+    private boolean guardsWrites;
 
     LateEditsScript(Setup setup) {
         super(setup, layout(setup));
@@ -62,6 +66,8 @@ final class LateEditsScript extends Script {
         editFor(dice.between(5_000, 15_000));
         restore(backup);
         editFor(30_000);
+        guardsWrites = true;
+        editFor(20_000);
         shard.store().rebuild();
     }
 
@@ -118,9 +124,17 @@ final class LateEditsScript extends Script {
         CampaignWrite write = dice.chance(0.2)
                 ? new CampaignWrite(wanted, CampaignWrite.ANY_VERSION)
                 : Merge.write(parts, PackedCampaign.of(seen), PackedCampaign.of(wanted));
-        return new EditCommand.Edit("simulator", List.of(write))
+        return new EditCommand.Edit("simulator", List.of(guardsWrites ? guarded(write, seen) : write))
                 .withKey(++lastKey)
                 .withFence(read);
+    }
+
+    /** It relies on the pacing that it carries, or on nothing having set its parts. */
+    private CampaignWrite guarded(CampaignWrite write, Campaign seen) {
+        boolean refusesOvertaken = dice.chance(0.5);
+        NamedFields kept = refusesOvertaken ? NamedFields.NONE : NamedFields.of("pacing");
+        return write.with(new Guard(
+                Limits.of(PackedCampaign.of(seen)), write.named(), Set.of(), false, false, kept, refusesOvertaken));
     }
 
     /** A patch of the rest would be stale as often as fenced, so only whole campaigns set that. */

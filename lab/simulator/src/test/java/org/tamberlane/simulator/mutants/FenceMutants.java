@@ -55,6 +55,12 @@ final class FenceMutants {
                         new Mutant(
                                 "a snapshot keeps the count of edits",
                                 new Edit(ORDER, "count = in.amount();", "in.amount();")),
+                        new Mutant(
+                                "a write minds the settings that its plan relied on",
+                                new Edit(EDITS, "!guard.kept().agreeIn(stored, write.campaign())", "false")),
+                        new Mutant(
+                                "a previewed write minds what has overtaken it",
+                                new Edit(EDITS, "(guard.refusesOvertaken()", "(false")),
                         new Mutant("a start minds its fence", new Edit(SWITCHES, "fence != null", "false")))
                 .map(mutant -> mutant.in(Scenario.LATE_EDITS))
                 .toList();
