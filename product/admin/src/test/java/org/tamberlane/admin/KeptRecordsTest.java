@@ -106,7 +106,12 @@ class KeptRecordsTest extends ApiTest {
     @Test
     void aReportThatWouldLackExpiredDaysIsRefused() {
         String part = "/v1/spend?from=2020-01-02&to=2020-01-30";
-        List<String> reports = List.of(part, part + "&group_by=day", part + "&group_by=advertiser,month", JANUARY);
+        List<String> reports = List.of(
+                part,
+                part + "&group_by=day",
+                part + "&group_by=advertiser,month",
+                JANUARY,
+                "/v1/spend?to=2020-01-30&group_by=advertiser,month");
         passTo(30);
         assertThat(bodies(reports)).noneMatch(String::isEmpty);
         api.get("/v1/spend?from=2000-01-01").expect(200);

@@ -82,13 +82,15 @@ public record SpendRoutes(Shards shards) {
         Optional<DayRange> range = asked.isEmpty() && grouping.isMonthly()
                 ? Optional.of(DayRange.from(grouping.firstDay(OrderOfDays.earliestDateOnEarth(now))))
                 : asked;
-        if (call.query().day("from").isPresent()) {
+        // With only a last day, a campaign's lines are those of its kept days, but a group's total would be short.
+        boolean isGrouped = grouping.by() != Grouping.By.CAMPAIGN;
+        if (call.query().day("from").isPresent() || (asked.isPresent() && isGrouped)) {
             Predicate<YearMonth> isTotalled =
                     grouping.isMonthly() ? OldMonths.of(shards, range.orElseThrow(), now)::has : _ -> false;
             new ExpiredDays(shards, isAsked)
                     .requireNoneIn(range.orElseThrow(), LocalDate.ofInstant(now, ZoneOffset.UTC), isTotalled);
         }
-        if (grouping.by() != Grouping.By.CAMPAIGN) {
+        if (isGrouped) {
             var groups =
                     new SpendGroups(shards, grouping, range.orElse(DayRange.ALL).last(), now, heap);
             if (range.isEmpty()) {
