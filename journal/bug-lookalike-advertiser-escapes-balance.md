@@ -10,6 +10,10 @@
 
 Two new spellings that are first written at the same moment can both pass, as can one whose twin is in a shard that the node can't hear. Nothing orders two shards, and one shard's outage must not stop new campaigns in the others. Letters of two scripts that look alike are not compared.
 
+A second tester, also a model, measured that race. With two nodes and two shards, both spellings were stored in 19 of 20 pairs, and in none when one write followed the other. So a tool that creates campaigns in parallel meets it easily, though one import does not. `review_two_new_spellings_at_once` shows it, as an expected failure. A fix needs one shard to hand out new names. Looking again after the commit is not enough, since a record can't be deleted and a deleted campaign's id is lost.
+
+That tester also found that `Acme  Inc`, with two spaces, passed beside `Acme Inc`, and a page shows them alike. A new name with two spaces in a row is now refused, which `AdvertiserNamesTest` shows.
+
 **Tests.** `AdvertiserNamesTest`, and `user_lookalike_advertiser_escapes_balance`.
 
 **Cost.** The first single write for a new advertiser catches the replicas up, which is one round trip to each leader. A shard holds about 40 bytes more for each advertiser.

@@ -40,6 +40,16 @@ class AdvertiserNamesTest extends ApiTest {
         assertThat(refusal.expect(400).text("detail")).endsWith("U+%04X".formatted(character));
     }
 
+    @Test
+    void soIsOneWithTwoSpacesInARow() {
+        api.put(campaign("a").put("advertiser", "Acme Inc")).expect(201);
+
+        assertThat(api.put(campaign("b").put("advertiser", "Acme  Inc"))
+                        .expect(400)
+                        .text("detail"))
+                .contains("two spaces");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"Müller & Söhne (EU) GmbH", "株式会社アクメ", "शिक्षा", "3M™ / 2"})
     void aNameInAnyScriptIsTaken(String name) {

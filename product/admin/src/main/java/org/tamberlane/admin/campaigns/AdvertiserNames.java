@@ -68,6 +68,9 @@ public record AdvertiserNames(Shards shards) {
             return Optional.of("has a character that can't be seen, U+%04X"
                     .formatted(unseen.group().codePointAt(0)));
         }
+        if (name.contains("  ")) {
+            return Optional.of("has two spaces in a row, which a page shows as one");
+        }
         return name.equals(spelling)
                 ? Optional.empty()
                 : Optional.of("differs only in letter case from the advertiser '" + spelling + "'");
