@@ -8,7 +8,7 @@
 
 **Fix.** A save of those fields, or one that archives or revives, names the version. After a 412 the console reads the object, and goes again with the new version if its own fields are still as it loaded them. Otherwise it shows who changed what.
 
-A job that edits a campaign several times a second would keep such a save out. That may happen to a new name, but not to an end, so the third try of a save that renames nothing has only the fence. It could then overwrite an end that was set in the last round trip, by a write that was concurrent with the save.
+A job that edits a campaign several times a second would keep such a save out. That may happen to a new name, but not to an end, so the third try of a save that renames nothing names no version. At first it had only the fence, which left [a gap](bug-last-try-overwrites-end.md).
 
 **Not chosen.** Conditions such as `if_end_time` would be exact, but they are new parameters, which an older node refuses during a roll.
 

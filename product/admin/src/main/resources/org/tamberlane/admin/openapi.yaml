@@ -52,10 +52,7 @@ paths:
         - $ref: "#/components/parameters/dry_run"
         - $ref: "#/components/parameters/progress"
         - $ref: "#/components/parameters/refuse_steep_raises"
-        - name: refuse_overtaken
-          in: query
-          description: Answer 412 if a row would change a campaign in which anything that the row names was set since the Tamberlane-Fence
-          schema: {type: boolean}
+        - $ref: "#/components/parameters/refuse_overtaken"
         - $ref: "#/components/parameters/Idempotency-Key"
         - $ref: "#/components/parameters/Tamberlane-Fence"
         - {name: If-None-Match, in: header, description: "* lets each row only create; any other condition gets 400", schema: {type: string}}
@@ -104,6 +101,7 @@ paths:
         - {name: if_status, in: query, description: Writes only if this is its status, schema: {$ref: "#/components/schemas/Status"}}
         - $ref: "#/components/parameters/if_daily_budget"
         - $ref: "#/components/parameters/if_total_budget"
+        - $ref: "#/components/parameters/refuse_overtaken"
         - {name: if_bid_cpm, in: query, description: Writes only if this is its bid_cpm, schema: {type: string}}
       requestBody:
         required: true
@@ -215,6 +213,7 @@ paths:
         - $ref: "#/components/parameters/Tamberlane-Fence"
         - $ref: "#/components/parameters/if_daily_budget"
         - $ref: "#/components/parameters/if_total_budget"
+        - $ref: "#/components/parameters/refuse_overtaken"
       requestBody:
         required: true
         content:
@@ -292,6 +291,7 @@ paths:
         - $ref: "#/components/parameters/Tamberlane-Fence"
         - $ref: "#/components/parameters/if_daily_budget"
         - $ref: "#/components/parameters/if_total_budget"
+        - $ref: "#/components/parameters/refuse_overtaken"
       requestBody:
         required: true
         content:
@@ -857,6 +857,11 @@ components:
       description: The Tamberlane-Position header of an earlier answer. The write gets 412 if it would loosen anything that was set since
       schema: {type: string}
     dry_run: {name: dry_run, in: query, description: Show the changes and make none, schema: {type: boolean}}
+    refuse_overtaken:
+      name: refuse_overtaken
+      in: query
+      description: Answer 412 if a patch or a row would change anything, and something that it names was set since the Tamberlane-Fence. The name and labels of an order or advertiser get 400
+      schema: {type: boolean}
     refuse_steep_raises:
       name: refuse_steep_raises
       in: query

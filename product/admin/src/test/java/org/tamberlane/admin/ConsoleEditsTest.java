@@ -152,6 +152,32 @@ class ConsoleEditsTest extends BrowserTest {
                 .containsExactly("Mine", "theirs");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"campaigns", "orders"})
+    void norAnEndThatIsSetDuringItsLastTry(String kind) {
+        String path = openSettingsWithAnEnd(kind);
+        browser.executeScript("arguments[0].value = '2080-01-01T00:00'", control("[name=end_time]"));
+        api.call("PATCH", path, "{\"daily_budget\": 1}").expect(200);
+        // The page's own calls, so that each colleague's edit comes just before a given try.
+        browser.executeScript("""
+                const [theirs, send] = [[null, {daily_budget: 2}, {end_time: "2090-06-30T00:00:00Z"}], fetch];
+                window.fetch = async (url, request) => {
+                  const patch = request.method === "PATCH" && theirs.shift();
+                  if (patch) {
+                    const headers = {Authorization: request.headers.Authorization};
+                    await send(url.split("?")[0], {method: "PATCH", headers, body: JSON.stringify(patch)});
+                  }
+                  return send(url, request);
+                };
+                """);
+
+        click("#save");
+
+        awaitText("#outcome", "aved");
+        assertThat(api.get(path).text("end_time")).isEqualTo("2090-06-30T00:00:00Z");
+        assertThat(text("#outcome")).contains("Not saved");
+    }
+
     @Test
     void andItsEarlierEndGetsThroughAStreamOfOtherEdits() {
         String path = openSettingsWithAnEnd("campaigns");

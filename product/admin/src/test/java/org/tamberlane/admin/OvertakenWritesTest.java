@@ -36,6 +36,31 @@ class OvertakenWritesTest extends ApiTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            campaigns/a | {"end_time": "2090-01-01T00:00:00Z"} | {"end_time": "2020-01-01T00:00:00Z"} | 412
+            orders/a    | {"end_time": "2090-01-01T00:00:00Z"} | {"end_time": "2020-01-01T00:00:00Z"} | 412
+            campaigns/a | {"status": "paused"}                 | {"status": "archived"}               | 412
+            orders/a    | {"status": "paused"}                 | {"status": "archived"}               | 412
+            campaigns/a | {"daily_budget": 10#}                | {"end_time": "2020-01-01T00:00:00Z"} | 200
+            orders/a    | {"daily_budget": 10#}                | {"end_time": "2020-01-01T00:00:00Z"} | 200
+            campaigns/a | {"name": "Spring #"}                 | {"status": "archived"}               | 200
+            orders/a    | {"name": "Spring #"}                 | {"status": "archived"}               | 200
+            """)
+    void oneThatRefusesToBeOvertakenMindsOnlyWhatItNames(String target, String stream, String write, int status) {
+        String path = "/v1/" + target;
+        String fence =
+                api.get(path).response().headers().firstValue(Position.HEADER).orElseThrow();
+        beforeEachAttempt(path, stream);
+
+        api.call("PATCH", path + "?refuse_overtaken=true", write, Position.FENCE_HEADER, fence)
+                .expect(status);
+
+        var sent = Json.parseObject(write);
+        String field = sent.fieldNames().next();
+        assertThat(api.get(path).json().get(field).equals(sent.get(field))).isEqualTo(status == 200);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             campaigns/a | {"name": "Spring"}                     | {"end_time": "2020-01-01T00:00:00Z"}
             campaigns/a | {"name": "Spring #"}                   | {"end_time": "2020-01-01T00:00:00Z"}
             campaigns/a | {"name": "Spring #"}                   | {"end_time": "2090-01-01T00:00:00Z"}

@@ -1,5 +1,6 @@
 package org.tamberlane.admin.campaigns;
 
+import java.util.HashSet;
 import java.util.Set;
 import org.tamberlane.books.command.Merge.Part;
 import org.tamberlane.campaign.json.NamedFields;
@@ -26,6 +27,8 @@ record Basis(boolean isWhole, Set<Part> pinned, NamedFields kept, boolean refuse
     }
 
     Basis unlessOvertaken(Set<Part> named) {
-        return new Basis(isWhole, named, kept, true);
+        Set<Part> all = new HashSet<>(pinned);
+        all.addAll(named);
+        return new Basis(isWhole, all, kept, true);
     }
 }

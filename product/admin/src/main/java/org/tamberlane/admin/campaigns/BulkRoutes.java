@@ -22,7 +22,6 @@ import org.tamberlane.admin.http.Reply;
 import org.tamberlane.admin.http.Route;
 import org.tamberlane.admin.http.Table;
 import org.tamberlane.admin.http.VersionCondition;
-import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.admin.shard.UnavailableException;
@@ -76,10 +75,7 @@ public final class BulkRoutes {
     /** A file stays in memory until it is committed: as text, and as a plan. */
     private void admit(Call call, Edit.Mode mode) throws IOException {
         requireOnlyCreation(call.write().version());
-        boolean refusesOvertaken = call.query().flag("refuse_overtaken");
-        if (refusesOvertaken && !call.write().hasNamedFence()) {
-            throw Problem.invalid("refuse_overtaken", "needs a " + Position.FENCE_HEADER + " from before the dry run");
-        }
+        boolean refusesOvertaken = call.write().refusesOvertaken(call.query());
         InputStream body = call.body(CampaignFile.MAX_MIB);
         long fileBytes = call.declaredBytes().orElse((long) CampaignFile.MAX_MIB << 20);
         boolean isKeyed = call.write().isKeyed();

@@ -53,7 +53,8 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
                                 "if_status",
                                 "if_daily_budget",
                                 "if_total_budget",
-                                "if_bid_cpm")
+                                "if_bid_cpm",
+                                "refuse_overtaken")
                         .scoped(),
                 Route.write("DELETE", "/v1/campaigns/{id}", this::delete).scoped());
     }
@@ -68,7 +69,7 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
         var writer = new Writer(shards, call, gates, false);
         Shard shard = shards.of(call.id());
         if (call.query().flag("dry_run")) {
-            var plan = planner(call, mode, call.json());
+            var plan = planner(writer, mode, call.json());
             PackedCampaign stored = shards.readLatest(
                             call.seen(), call.id(), books -> books.reports().packedCampaign(call.id()))
                     .orElse(null);
@@ -85,7 +86,7 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
         Editor.Written written;
         try (var editor = new Editor(shard, call.id(), writer, bidders)) {
             ObjectNode json = call.json(editor);
-            var plan = planner(call, mode, json);
+            var plan = planner(writer, mode, json);
             try (var joining = new Joining(shards)) {
                 joining.begin(call, json);
                 written = editor.write(call.write().key(json), plan);
@@ -142,12 +143,14 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
     }
 
     /** What the call would do to a stored campaign, or to none. */
-    private Function<@Nullable PackedCampaign, Change> planner(Call call, Edit.Mode mode, ObjectNode json) {
+    private Function<@Nullable PackedCampaign, Change> planner(Writer writer, Edit.Mode mode, ObjectNode json) {
+        Call call = writer.call();
         if (json.hasNonNull("id") && !call.id().equals(json.get("id").textValue())) {
             throw Problem.invalid("id", "must be the id in the path, '" + call.id() + "'");
         }
         var edit = new Edit(mode, json.put("id", call.id()), call.write().version(), call.advertisers());
         var expected = Expected.of(call);
+        boolean refusesOvertaken = call.write().refusesOvertaken(call.query());
         return stored -> {
             if (stored == null && mode == Edit.Mode.MERGE) {
                 throw Problem.noCampaign(call.id());
@@ -165,6 +168,12 @@ public record CampaignRoutes(Shards shards, Map<Shard, BulkGate> gates, BidderRo
             Change change = expected.require(edit.against(stored, shards, format(call.id())));
             if (stored == null) {
                 new AdvertiserNames(shards).require(change.after().outline().advertiser(), "advertiser");
+            }
+            if (refusesOvertaken) {
+                Shard shard = shards.of(call.id());
+                shard.catchUpOrRefuse();
+                writer.requireAsPreviewed(shard, change);
+                change = change.relyingOn(change.basis().unlessOvertaken(change.named()));
             }
             return ModelRoutes.requireModel(shards, change, false);
         };

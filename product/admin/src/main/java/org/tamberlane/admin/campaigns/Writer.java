@@ -8,8 +8,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.ConditionalWrite;
-import org.tamberlane.admin.http.Problem;
-import org.tamberlane.admin.shard.Position;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.admin.shard.Shards;
 import org.tamberlane.books.Books;
@@ -99,12 +97,7 @@ record Writer(Shards shards, Call call, Map<Shard, BulkGate> gates, boolean refu
     void requireAsPreviewed(Shard shard, Change change) {
         EditPosition position = call.write().fenceAt(shard);
         if (change.kind() != Change.Kind.NONE && shard.read(books -> isOvertaken(books, change, position))) {
-            throw Edit.withCurrent(
-                    new Problem(
-                                    Problem.Status.STALE,
-                                    "another write has set what this one would change, since its fence")
-                            .about(Position.FENCE_HEADER),
-                    change.before());
+            throw Edit.withCurrent(ConditionalWrite.overtaken(), change.before());
         }
     }
 

@@ -25,6 +25,8 @@ import org.tamberlane.escrow.wire.Format;
 
 /**
  * What a user asked to write to an advertiser or an order.
+ *
+ * @param refusesOvertaken nothing that it names may have been set since its fence
  */
 record GroupEdit(
         GroupId id,
@@ -32,7 +34,8 @@ record GroupEdit(
         ObjectNode json,
         VersionCondition condition,
         ExpectedAmounts expected,
-        Advertisers advertisers) {
+        Advertisers advertisers,
+        boolean refusesOvertaken) {
 
     /**
      * The command that does it to the group as it is stored. Throws the reason if it may not be done.
@@ -46,6 +49,9 @@ record GroupEdit(
         }
         if (stored != null) {
             advertisers.require(stored.advertiser());
+        }
+        if (refusesOvertaken && (json.has("name") || json.has("labels"))) {
+            throw Problem.invalid("refuse_overtaken", "can't guard a name or labels here; send the version instead");
         }
         Group wanted = isPatch && stored != null ? GroupJson.patch(stored, json) : GroupJson.read(id.kind(), json);
         advertisers.require(wanted.advertiser());
@@ -87,6 +93,9 @@ record GroupEdit(
                         || !Collections.disjoint(others, Merge.loosened(wanted, stored, format)))
                 && Merge.agreeIn(Merge.Part.rest(format), stored, wanted);
         Set<Merge.Part> pinned = new HashSet<>(expected.byPart().keySet());
+        if (refusesOvertaken) {
+            pinned.addAll(parts);
+        }
         boolean needsZone = !checksBasis && shared && GroupCommand.Write.bindsZoneAnew(stored, wanted);
         if (isPatch && !leavesRest && (parts.contains(Merge.Part.REST) || needsZone)) {
             pinned.add(Merge.Part.REST);

@@ -1,5 +1,6 @@
 package org.tamberlane.admin.groups;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,7 @@ import org.tamberlane.admin.campaigns.CapLengths;
 import org.tamberlane.admin.campaigns.Difference;
 import org.tamberlane.admin.http.Attempt;
 import org.tamberlane.admin.http.Call;
+import org.tamberlane.admin.http.ConditionalWrite;
 import org.tamberlane.admin.http.EditKeys;
 import org.tamberlane.admin.http.Problem;
 import org.tamberlane.admin.http.Urgency;
@@ -164,6 +166,9 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                     new AdvertiserNames(shards)
                             .require(write.group().advertiser(), id.kind() == GroupId.Kind.ORDER ? "advertiser" : "id");
                 }
+                if (edit.refusesOvertaken() && stored != null) {
+                    requireNotOvertaken(stored, write, key);
+                }
                 requireRoom(stored, write.group(), wasRefused);
                 requireMembersInZone(stored, write, wasRefused);
                 return write;
@@ -173,6 +178,20 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                 }
                 return null;
             }
+        }
+    }
+
+    /** The write's pins cover the time from here to its commit. A copy of it at another node is no rival. */
+    private void requireNotOvertaken(Group stored, GroupCommand.Write write, long key) {
+        first.catchUpOrRefuse();
+        boolean passes = write.onto(stored).sameSettings(stored)
+                || call.write()
+                        .passesFence(
+                                first,
+                                (state, fence) -> state.knowsKey(key)
+                                        || Collections.disjoint(write.named(), state.setSince(id, fence)));
+        if (!passes) {
+            throw GroupEdit.withCurrent(ConditionalWrite.overtaken(), stored);
         }
     }
 

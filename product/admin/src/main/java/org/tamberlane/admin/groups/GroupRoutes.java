@@ -33,7 +33,13 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, ShareKeeper keeper) 
                         .scoped(),
                 Route.get(all + "/{id}", this::get).scoped(),
                 Route.write("PUT", all + "/{id}", call -> write(call, false)).scoped(),
-                Route.write("PATCH", all + "/{id}", call -> write(call, true), "if_daily_budget", "if_total_budget")
+                Route.write(
+                                "PATCH",
+                                all + "/{id}",
+                                call -> write(call, true),
+                                "if_daily_budget",
+                                "if_total_budget",
+                                "refuse_overtaken")
                         .scoped());
     }
 
@@ -77,7 +83,8 @@ public record GroupRoutes(GroupId.Kind kind, Shards shards, ShareKeeper keeper) 
                             json,
                             call.write().version(),
                             ExpectedAmounts.of(call.query()),
-                            call.advertisers()),
+                            call.advertisers(),
+                            call.write().refusesOvertaken(call.query())),
                     key);
         }
         call.ticket().whileWaiting(() -> {});

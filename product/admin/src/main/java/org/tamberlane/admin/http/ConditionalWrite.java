@@ -100,6 +100,22 @@ public final class ConditionalWrite {
         return fence.isNamed();
     }
 
+    /** Whether that fence keeps the write from changing anything that it names and that was set since, even to cut it. */
+    public boolean refusesOvertaken(Query query) {
+        boolean refuses = query.flag("refuse_overtaken");
+        if (refuses && !hasNamedFence()) {
+            throw Problem.invalid(
+                    "refuse_overtaken", "needs a " + Position.FENCE_HEADER + " from an earlier read or dry run");
+        }
+        return refuses;
+    }
+
+    /** The refusal of such a write. */
+    public static Problem overtaken() {
+        return new Problem(Problem.Status.STALE, "another write has set what this one would change, since its fence")
+                .about(Position.FENCE_HEADER);
+    }
+
     /** The fence for a command to that shard. Ask once the body is read, and again in each attempt. */
     public EditPosition fenceAt(Shard shard) {
         return fence.at(shard);

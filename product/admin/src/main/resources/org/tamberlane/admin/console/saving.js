@@ -37,9 +37,12 @@ export async function sendPatch(path, before, patch, needsVersion) {
       if (!fresh || tries === MOST_TRIES || fields.some(isChanged)) {
         throw error;
       }
-      // No stream of other edits may keep an end out, and the fence still refuses a later one.
+      // No stream of other edits may keep an end out, so the last try minds only its own fields. An older node can't.
       const mustGetThrough = tries === MOST_TRIES - 1 && !NAMES.some((field) => field in patch);
       version = mustGetThrough ? undefined : fresh.version;
+      if (mustGetThrough) {
+        conditions.set("refuse_overtaken", "true");
+      }
     }
   }
 }
