@@ -13,3 +13,5 @@
 **Tests.** `ConsoleEditsTest.norAnEndThatIsSetDuringItsLastTry` failed for both kinds with the form's end stored. `OvertakenWritesTest` lands a rival before each commit.
 
 **Cost.** Such a try catches its replica up first, which is one round trip to the leader. During a roll an older node refuses it with 400, so the user must save again.
+
+On three real nodes, 160 pairs of such patches raced, and in each exactly one was stored. Under three loops of other edits, every end got through within 0.1 s at format 10. Before `ledger upgrade` the books can check a campaign's end only by its version, and those loops kept 8 of 10 out, with 409 after 10 s. Orders were not held up. We kept that, since the refusal is shown and ends with the upgrade, and a pause still gets through.
