@@ -296,6 +296,20 @@ Read these first. The rest of the design follows from them.
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 996f03a2 cost the default benchmark | |
 | [cost-of-the-bug-fixes](cost-of-the-bug-fixes.md) | Earlier measurements of what the fixes cost | |
 
+## Decisions behind the fixes of format 10
+
+| Entry | Tells of |
+|---|---|
+| [each-call-fails](each-call-fails.md) | Failing each call at every node |
+| [format-10](format-10.md) | Why these fixes have a format, and not a revision |
+| [kept-notices](kept-notices.md) | Where events and unverified wins wait |
+| [open-bugs-in-ci](open-bugs-in-ci.md) | CI runs the script of every open bug |
+| [proof-of-damage](proof-of-damage.md) | What a start may give up |
+| [rooms-for-edits](rooms-for-edits.md) | Which edits a full node refuses |
+| [testers-of-format-10](testers-of-format-10.md) | What independent testers found while format 10 was made |
+| [waiting-for-lost-bidders](waiting-for-lost-bidders.md) | Whose money waits for a lost bidder |
+| [what-a-plan-relies-on](what-a-plan-relies-on.md) | What a plan relies on |
+
 ## Bugs
 
 Each bug has an entry with its cause, its fix and what that cost, and [they have an index of their own](bugs.md). [open-faults](open-faults.md) lists those that are known only from reading the code.

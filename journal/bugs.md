@@ -537,3 +537,78 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-additions-dated-before-an-outage](bug-additions-dated-before-an-outage.md) | After an outage, members left a live audience early |
 | [bug-erasure-dated-before-an-outage](bug-erasure-dated-before-an-outage.md) | An erasure just after an outage missed a pixel that had waited |
 | [bug-second-outage-leaves-time-behind](bug-second-outage-leaves-time-behind.md) | A second outage during the wait for the time left the ledger 10 s behind |
+
+## Fixed with format 10
+
+| Entry | Tells of |
+|---|---|
+| [bug-added-parameter-spoils-click](bug-added-parameter-spoils-click.md) | A parameter that a script added to a click's address led to a wrong page |
+| [bug-additions-filled-stores](bug-additions-filled-stores.md) | One advertiser's additions filled a store, and stopped everybody's caps |
+| [bug-advertiser-lifts-own-balance](bug-advertiser-lifts-own-balance.md) | An advertiser's own token lifted its balance |
+| [bug-advertiser-with-a-space-gets-no-audience](bug-advertiser-with-a-space-gets-no-audience.md) | An advertiser whose name has a space could have no live audience |
+| [bug-awaited-time-backdates-events](bug-awaited-time-backdates-events.md) | While the ledger awaited its time, events were counted on the day of the outage |
+| [bug-backup-of-two-moments](bug-backup-of-two-moments.md) | A backup held each shard at another moment |
+| [bug-balancer-waits-for-names](bug-balancer-waits-for-names.md) | Slow name servers made the balancer drop a region, or keep a stopped bidder |
+| [bug-bids-keep-old-date-after-confirm-time](bug-bids-keep-old-date-after-confirm-time.md) | Bids kept the old date for a moment after `confirm-time` had returned |
+| [bug-browser-signals-half-read](bug-browser-signals-half-read.md) | A browser's signals were half read |
+| [bug-busy-campaign-keeps-cuts-out](bug-busy-campaign-keeps-cuts-out.md) | Writes to one busy campaign got another's cut refused |
+| [bug-busy-user](bug-busy-user.md) | One busy user ended a bidder, or stopped everybody's capped bids |
+| [bug-campaigns-end-bidders](bug-campaigns-end-bidders.md) | Campaigns that were accepted ended every bidder, and again at each start |
+| [bug-click-leaves-domain](bug-click-leaves-domain.md) | A click led to another owner's domain |
+| [bug-conversion-misread](bug-conversion-misread.md) | A conversion got 204, and was misread or dropped |
+| [bug-corrected-zero-keeps-total-budget](bug-corrected-zero-keeps-total-budget.md) | A zero that was corrected after its day was final kept its whole bid out of the total budget |
+| [bug-crowd-of-edits-gets-cuts-refused](bug-crowd-of-edits-gets-cuts-refused.md) | A crowd of edits got every cut refused |
+| [bug-cut-off-node-refuses-slowly](bug-cut-off-node-refuses-slowly.md) | A node that was cut off refused too slowly |
+| [bug-disk-seems-empty-of-wins](bug-disk-seems-empty-of-wins.md) | A disk's only copy of wins could be given away |
+| [bug-edits-dated-before-an-outage](bug-edits-dated-before-an-outage.md) | An edit just after an outage was on record as made at its start |
+| [bug-election-counts-addition-twice](bug-election-counts-addition-twice.md) | An election counted an addition twice |
+| [bug-erasures-stall-the-ledger](bug-erasures-stall-the-ledger.md) | Erasures that were sent many at once stopped all bidding |
+| [bug-expired-certificate-replaces-good-one](bug-expired-certificate-replaces-good-one.md) | An expired certificate replaced a good one on every bidder |
+| [bug-expired-days-give-short-total](bug-expired-days-give-short-total.md) | A report left out its expired days, and called the short total final |
+| [bug-failed-export-lifts-block](bug-failed-export-lifts-block.md) | A failed export lifted a block list |
+| [bug-failed-start-throws-log-away](bug-failed-start-throws-log-away.md) | One failed start threw a sound log away at every ledger node |
+| [bug-final-days-zero-takes-today](bug-final-days-zero-takes-today.md) | Zero prices for a final day's unpriced wins took the next day's budget |
+| [bug-first-write-fails-in-silence](bug-first-write-fails-in-silence.md) | A win's first write failed in silence |
+| [bug-full-bidder-loses-https-wins](bug-full-bidder-loses-https-wins.md) | A full bidder lost most wins that came on new HTTPS connections |
+| [bug-going-back-reopens-unnoted-leap](bug-going-back-reopens-unnoted-leap.md) | `confirm-time --back` reopened final days that an older release had skipped |
+| [bug-idle-shards-fill-heap](bug-idle-shards-fill-heap.md) | An idle ledger with many shards filled its heap |
+| [bug-import-removes-fees-unasked](bug-import-removes-fees-unasked.md) | An import removed fees without asking |
+| [bug-kept-events-never-written](bug-kept-events-never-written.md) | A new bidder kept its events only in memory |
+| [bug-last-try-overwrites-end](bug-last-try-overwrites-end.md) | A form's last try overwrote a colleague's end |
+| [bug-late-addition-revives-erased-user](bug-late-addition-revives-erased-user.md) | A late addition brought an erased user back |
+| [bug-late-erasure-lifts-live-block](bug-late-erasure-lifts-live-block.md) | A late erasure lifted a live block |
+| [bug-ledger-node-does-not-leave](bug-ledger-node-does-not-leave.md) | A ledger node hung in its stop, or stayed after its replacement |
+| [bug-log-report-takes-unpriced-repeat](bug-log-report-takes-unpriced-repeat.md) | The manual's report from the auction log priced a win at its bid |
+| [bug-lookalike-advertiser-escapes-balance](bug-lookalike-advertiser-escapes-balance.md) | A sheet's `Acme` spent outside acme's balance |
+| [bug-lost-fingerprints-lift-caps](bug-lost-fingerprints-lift-caps.md) | Lost fingerprints let a fleet take another user key |
+| [bug-mended-file-takes-others-money](bug-mended-file-takes-others-money.md) | One bidder's mended file got another bidder's timely wins written off |
+| [bug-modifiers-silence-all-campaigns](bug-modifiers-silence-all-campaigns.md) | A few hundred campaigns with many modifiers stopped every advertiser's bids |
+| [bug-old-form-overwrites-colleague](bug-old-form-overwrites-colleague.md) | An old form overwrote a colleague's end, name or labels |
+| [bug-one-pixel-took-the-ration](bug-one-pixel-took-the-ration.md) | One pixel used up the other audiences' ration |
+| [bug-order-edit-stops-member](bug-order-edit-stops-member.md) | A new budget on an order stopped a member for good |
+| [bug-outage-drops-events](bug-outage-drops-events.md) | An outage dropped clicks, conversions, additions and some wins |
+| [bug-per-second-deal-overbid](bug-per-second-deal-overbid.md) | A deal that was priced by the second was bid above its agreed price |
+| [bug-refused-removal-changes-a-shard](bug-refused-removal-changes-a-shard.md) | A refused `ledger remove` had already changed a shard |
+| [bug-refused-win-takes-groups-next-day](bug-refused-win-takes-groups-next-day.md) | With two shards, refused wins of a final day took an order's new day |
+| [bug-region-start-is-two-writes](bug-region-start-is-two-writes.md) | A region's start was two writes |
+| [bug-repeated-click-drops-others](bug-repeated-click-drops-others.md) | The repeats of one click got other advertisers' clicks dropped |
+| [bug-replaced-list-jammed-store](bug-replaced-list-jammed-store.md) | Replacing a list stopped a region's caps for good |
+| [bug-reset-ends-balancer](bug-reset-ends-balancer.md) | A reset connection ended `steer.py` |
+| [bug-restore-drops-fees-of-zero-prices](bug-restore-drops-fees-of-zero-prices.md) | After a restore, wins at a price of zero lost their fees for good |
+| [bug-roll-takes-last-bidder](bug-roll-takes-last-bidder.md) | A roll could leave a region with nobody to take wins |
+| [bug-scans-of-a-store-missed-users](bug-scans-of-a-store-missed-users.md) | Scans of a Valkey or Redis missed users |
+| [bug-slow-erasure-undone-by-rebuild](bug-slow-erasure-undone-by-rebuild.md) | A rebuild undid part of a slow erasure |
+| [bug-spend-crashes-on-old-month](bug-spend-crashes-on-old-month.md) | The command for invoices crashed on an old month |
+| [bug-stale-plan-undoes-confirmed-write](bug-stale-plan-undoes-confirmed-write.md) | A stale write got 200, and undid a confirmed one |
+| [bug-stalled-snapshot-rests-long](bug-stalled-snapshot-rests-long.md) | A stall during a snapshot put off the next for three times as long |
+| [bug-starved-thread-makes-garbage](bug-starved-thread-makes-garbage.md) | A starved request thread made garbage |
+| [bug-stop-on-small-disk-lifts-block](bug-stop-on-small-disk-lifts-block.md) | A stop on a nearly full disk dropped pixels and marked no audience |
+| [bug-token-takes-audience-that-another-names](bug-token-takes-audience-that-another-names.md) | A limited token made an audience that another advertiser's campaign named |
+| [bug-unclaimed-wins-written-off](bug-unclaimed-wins-written-off.md) | Timely wins were written off though their bidder was back in time |
+| [bug-vote-on-full-disk](bug-vote-on-full-disk.md) | A vote on a full disk cost a node its whole log |
+| [bug-waiting-wins-past-the-limit](bug-waiting-wins-past-the-limit.md) | Past 50,000 waiting wins, a final day's wins stayed written off |
+| [bug-way-back-strands-spool](bug-way-back-strands-spool.md) | One spooled win with fees stranded the others after the way back |
+| [bug-whole-too-soon](bug-whole-too-soon.md) | An empty disk lacked no bytes |
+| [bug-win-refused-for-its-wait](bug-win-refused-for-its-wait.md) | A win that came before its horizon got 410 for having waited |
+| [bug-wins-waited-behind-additions](bug-wins-waited-behind-additions.md) | Wins and seals waited behind additions |
+| [bug-zero-multiplier-charged-in-full](bug-zero-multiplier-charged-in-full.md) | A notice that billed no impression was charged for all that were reserved |
