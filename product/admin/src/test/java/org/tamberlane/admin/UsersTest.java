@@ -215,6 +215,34 @@ class UsersTest {
     }
 
     @Test
+    void aHeadingThatIsNotPassedOverReplacesNoShortListEither() throws IOException {
+        api = TestUsers.api(dir);
+        upload("a", "ann\nbob").expect(200);
+        for (String file : List.of(
+                "hashed_id\n",
+                "idfv\r\n",
+                "uuid",
+                "androidId\n",
+                "USER_PSEUDO_ID\n\\N\n",
+                "advertising_identifier\n",
+                "device_id_sha256\n",
+                "email\n",
+                "_c0\n",
+                "Column1\n",
+                "f0_\n",
+                "ifa\nifa\n")) {
+            assertThat(uploadWith("id_type=user", file).expect(409).text("detail"))
+                    .contains("force=true");
+        }
+        assertThat(members()).isEqualTo("2");
+        for (String file : List.of("hashed_id\ncat\n", "david", "user_id_7", "=\"test-id\"")) {
+            upload("a", file).expect(200);
+        }
+        assertThat(uploadWith("force=true", "test-id").expect(200).text("members"))
+                .isEqualTo("1");
+    }
+
+    @Test
     void onlyAForcedUploadShrinksAListToAQuarter() throws IOException {
         api = TestUsers.api(dir);
         upload("a", ids(4)).expect(200);

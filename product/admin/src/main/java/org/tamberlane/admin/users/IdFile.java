@@ -26,8 +26,16 @@ final class IdFile {
     private static final Pattern HEADING = Pattern.compile(
             "(?i)((user|device|mobile|advertising|ad|buyer|cookie|customer|visitor)[ ._-]?)*(u?ids?|ifas?|idfas?|[ag]aids?|maids?)");
 
-    /** A first line like this is a heading too, if it stands above so many ids and all of them are numbers or UUIDs. */
-    private static final Pattern WORDS = Pattern.compile("\\p{L}[\\p{L} ._-]*");
+    /** More that an export of no rows may hold: a column's name, or SQL's null. It could be an id, so it is not passed over. */
+    private static final Pattern MAY_BE_HEADING = Pattern.compile(
+            "(?i)[a-z._-]*(?:(?<![a-z])(?:[gu]?u?ids?|identifiers?|ifas?|idf[av]s?|[agmo]aids?|rida|hash(?:es)?|e?mails?)(?![a-z])"
+                    + "|(?-i:[a-z]I[dD]s?))(?:[._-](?:[a-z]+|md5|sha\\d{1,3}))*|_c\\d|_?col(?:umn)?_?\\d?|f\\d_|\\\\N");
+
+    /**
+     * A first line like this is a heading too, if it stands above so many ids and all of them are numbers or UUIDs. A longer
+     * run of letters is more often a cookie.
+     */
+    private static final Pattern WORDS = Pattern.compile("(?:\\p{L}{1,15}+(?:[ ._-]++|$))++");
 
     private static final int LEAST_UNDER_HEADING = 10;
     private static final Pattern HEX = Pattern.compile("[\\p{XDigit}-]+");
@@ -41,6 +49,12 @@ final class IdFile {
         USER
     }
 
+    /**
+     * @param users their hashes, sorted and each once. Ids that name nobody are left out
+     * @param seemsEmpty it has none, or only what may be a heading
+     */
+    record Ids(LongArrayList users, boolean seemsEmpty) {}
+
     private record Line(long number, String id) {}
 
     private final UserHasher hasher;
@@ -49,6 +63,7 @@ final class IdFile {
     private final LongArrayList users = new LongArrayList();
     private long lines;
     private boolean hasHadText;
+    private boolean seemsEmpty = true;
 
     /** The first line, for as long as it may turn out to be a heading. */
     private @Nullable Line doubted;
@@ -66,9 +81,7 @@ final class IdFile {
         }
     }
 
-    /** Returns their hashes, sorted and each once. Ids that name nobody are left out. */
-    static LongArrayList read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds)
-            throws IOException {
+    static Ids read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds) throws IOException {
         var file = new IdFile(hasher, type, mostIds);
         Reader text = decode(new BufferedInputStream(body));
         var line = new StringBuilder();
@@ -89,7 +102,7 @@ final class IdFile {
         if (file.users.size() < LEAST_UNDER_HEADING) {
             file.takeDoubted();
         }
-        return file.sorted();
+        return new Ids(file.sorted(), file.seemsEmpty);
     }
 
     /** Windows saves "Unicode text" as UTF-16, behind a mark. */
@@ -121,7 +134,7 @@ final class IdFile {
                 && WORDS.matcher(id).matches()
                 && !HEX.matcher(id).matches()) {
             doubted = new Line(lines, id);
-        } else if (take(id) && doubted != null && !HEX.matcher(id).matches()) {
+        } else if (take(id, isMarked) && doubted != null && !HEX.matcher(id).matches()) {
             takeDoubted();
         }
     }
@@ -132,13 +145,13 @@ final class IdFile {
             doubted = null;
             long reached = lines;
             lines = first.number; // A refusal names its line.
-            var _ = take(first.id);
+            var _ = take(first.id, false);
             lines = reached;
         }
     }
 
     /** Returns false if it names nobody. */
-    private boolean take(String id) {
+    private boolean take(String id, boolean isMarked) {
         if (id.length() > UserHasher.MOST_ID_BYTES) {
             throw tooLong();
         }
@@ -161,6 +174,7 @@ final class IdFile {
         if (user == UserHasher.NO_USER) {
             return false;
         }
+        seemsEmpty = seemsEmpty && !isMarked && MAY_BE_HEADING.matcher(id).matches();
         users.add(user);
         if (users.size() > mostIds) {
             throw refusal(Problem.Status.TOO_LARGE, "is past the limit of %,d ids in a list".formatted(mostIds));

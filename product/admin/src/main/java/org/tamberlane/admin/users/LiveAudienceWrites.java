@@ -103,7 +103,8 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
         long beganMillis = home.dateOfNewList();
         boolean isShort = call.declaredBytes().orElse(Long.MAX_VALUE) <= SHORT_FILE_BYTES;
         call.ticket().moveTo(isShort ? Lane.SMALL_ADDITIONS : Lane.ADDITIONS, 0);
-        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS);
+        LongArrayList users =
+                IdFile.read(call.body(MAX_MIB), hasher, type, MOST_IDS).users();
         if (home.read(state -> state.userEdits().erasureMark()) > 0) {
             // If it is late, it could add a user again who was erased after it was sent.
             call.write().requireWaiting();

@@ -133,7 +133,8 @@ public final class UserRoutes {
         long beganMillis = home.dateOfNewList();
         long erasureMark = home.read(state -> state.userEdits().erasureMark());
         call.ticket().moveTo(Lane.AUDIENCE, 0);
-        LongArrayList users = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
+        IdFile.Ids ids = IdFile.read(call.body(MAX_MIB), hasher, type, IdFile.MOST_IDS);
+        LongArrayList users = ids.users();
         long key = call.write()
                 .key(TextNode.valueOf("audience %s %s %d"
                         .formatted(id, ttl, users.longStream().sum())));
@@ -146,7 +147,7 @@ public final class UserRoutes {
             }
             long version = basedOnVersion(call);
             if (!mayShrink) {
-                requireNoCollapse(call, users.size());
+                requireNoCollapse(call, ids);
             }
             long list = Profile.keyOf(UUID.randomUUID().toString());
             int pages = addPages(call, id, list, beganMillis, users);
@@ -154,7 +155,7 @@ public final class UserRoutes {
                 if (!mayShrink) {
                     // Each attempt looks again, and its fence keeps a longer list from slipping in after that.
                     Shards.catchUp(shard, call.seen());
-                    requireNoCollapse(call, users.size());
+                    requireNoCollapse(call, ids);
                 }
                 return new UserCommand.SetAudience(
                         id, list, pages, ttl.toMillis(), hasher.fingerprint(), conditions, System.currentTimeMillis());
@@ -206,7 +207,8 @@ public final class UserRoutes {
     }
 
     /** A failed export leaves nothing, a message or its first few rows, and any of those would lift a block. */
-    private void requireNoCollapse(Call call, int ids) {
+    private void requireNoCollapse(Call call, IdFile.Ids file) {
+        int ids = file.seemsEmpty() ? 0 : file.users().size();
         long members = membersOf(call.id());
         if (members > 0 && ids * SUSPECT_SHRINKAGE <= members) {
             home.requireVersion(call);

@@ -116,7 +116,7 @@ class IdFileTest {
                     .as(heading)
                     .hasSize(10);
         }
-        for (String id : List.of("=\"ann\"", "Kx7Qa", "deadbeef")) {
+        for (String id : List.of("=\"ann\"", "Kx7Qa", "deadbeef", "kqzjxwvmnrtyplkh")) {
             assertThat(read((id + devices).getBytes(UTF_8))).as(id).hasSize(11);
         }
         assertThat(read(("ann" + devices + "\nbob").getBytes(UTF_8))).hasSize(12);
@@ -137,6 +137,7 @@ class IdFileTest {
 
     private long[] read(byte[] file, int mostIds) throws IOException {
         return IdFile.read(new ByteArrayInputStream(file), hasher, IdFile.IdType.USER, mostIds)
+                .users()
                 .toLongArray();
     }
 }
