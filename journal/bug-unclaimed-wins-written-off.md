@@ -8,7 +8,7 @@
 
 **Tests.** `ClaimsTest.aTimelyWinIsChargedThoughItsBidderDiedBeforeItCouldClaim` was expected to fail, and passes now that its broker reports the loss. Five more cases there have the limits, and `soItIsIfItsBidderIsBackAWindowLater` is expected to fail for the recall's deadline. `OverdueWinsTest` has the script's case, with and without the broker.
 
-The simulator's `TakenWins` no longer excuses a win because only a page has it, or because its file is unreadable. Its money must be held for its whole window, and beyond that until its dead bidder's time has passed, which `Losses` works out from the log. The scenario `AWAY` aims at this, and three mutants each remove one part of the rule. A fourth, whose wait never ended, was not caught in a short search and was dropped, so only `ClaimsTest` holds the wait to its limit.
+The simulator's `TakenWins` no longer excuses a win because only a page has it, or because its file is unreadable. Its money must be held for its whole window, and beyond that until its dead bidder's time has passed, which `Losses` works out from the log. The scenario `AWAY` aims at this, and three mutants each remove one part of the rule. A fourth, whose wait never ended, was not caught at first: the other scenarios time a dead bidder's money on paused campaigns, whose recall ends the wait by itself. So `AWAY` ends with a bidder that stays dead while its campaign and broker run. That catches it, and a fifth in which a later loss prolongs the wait.
 
 **Wrong guesses.** Seed 21 of `WINDOWS` found that a later wait also kept what claims had been holding of a broker that had died long before. So an ended lease's money has its own deadline. We also first took a loss for over once the names matched. But a second bidder that fell silent in the same step is still counted for a moment, and its loss then looks like a repeat. So a loss is settled only when it is 30 s old.
 

@@ -2,12 +2,14 @@ package org.tamberlane.simulator.scenario;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.tamberlane.books.command.BooksSettings;
 import org.tamberlane.books.wins.WinRow;
 import org.tamberlane.escrow.message.Bid;
 import org.tamberlane.escrow.message.Notice;
 import org.tamberlane.escrow.message.NoticeMessage;
 import org.tamberlane.simulator.check.ExchangeBooks;
+import org.tamberlane.simulator.check.ReturnChecks;
 import org.tamberlane.simulator.check.Tally.Figure;
 import org.tamberlane.simulator.check.Violation;
 import org.tamberlane.simulator.world.BidderNode;
@@ -17,7 +19,10 @@ import org.tamberlane.simulator.world.Network.Filter;
 import org.tamberlane.simulator.world.Node;
 import org.tamberlane.simulator.world.VirtualDisk;
 
-/** A bidder takes wins in time, and then can't claim them: first because it dies, and then because it can't read their file. */
+/**
+ * A bidder takes wins in time, and then can't claim them: first because it dies, and then because it can't read their file. At last
+ * it dies for good.
+ */
 final class AwayScript extends Script {
     private static final String SALE = "sale";
     private static final String OTHER = "other";
@@ -51,6 +56,7 @@ final class AwayScript extends Script {
         operator.put(campaign(OTHER, "3", "1000"));
         dieBeforeClaiming();
         loseFileForTooLong();
+        stayAway();
     }
 
     private void dieBeforeClaiming() {
@@ -107,6 +113,27 @@ final class AwayScript extends Script {
         scheduler.runFor(PATIENCE_MILLIS);
         world.network().removeFilter(neighbourIsBlocked);
         awaitRecords();
+    }
+
+    /** The campaign is not cut and the brokers live, so only the end of the wait frees the money. */
+    private void stayAway() {
+        scheduler.runFor(RETURNED_MILLIS);
+        long dueNanoUsd = lapsedNanoUsd(OTHER)
+                + bids(unlucky, OTHER).stream().mapToLong(Bid::reservedNanoUsd).sum();
+        trace("the bidder dies for good");
+        unlucky.crash();
+        if (dice.chance(0.5)) {
+            scheduler.after(dice.between(0, WINDOW_MILLIS + 15_000), neighbour::crash);
+        }
+        scheduler.runFor(ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS + WINDOW_MILLIS);
+        if (lapsedNanoUsd(OTHER) < dueNanoUsd) {
+            throw new Violation("%d of a dead bidder's money has not returned", dueNanoUsd - lapsedNanoUsd(OTHER));
+        }
+    }
+
+    private long lapsedNanoUsd(String campaign) {
+        var campaigns = world.shards().getFirst().books().state().campaignsById();
+        return Objects.requireNonNull(campaigns.get(campaign)).today().lapsedNanoUsd();
     }
 
     private List<Bid> bidsAfterCalm(BidderNode bidder) {

@@ -72,6 +72,18 @@ final class NoticeMutants {
                                 new Edit("escrow/bidder/BidderShard", "committer.hasKeptWins()", "false"))
                         .in(Scenario.AWAY),
                 new Mutant(
+                                "the wait for a lost bidder ends",
+                                new Edit("books/state/LostBidders", "allMatch(this::mayWait)", "allMatch(_ -> true)"),
+                                new Edit("books/state/LostBidders", "!mayWait(loss) && hasReturned(loss)", "false"))
+                        .in(Scenario.AWAY),
+                new Mutant(
+                                "a later loss does not prolong it",
+                                new Edit(
+                                        "books/state/LostBidders",
+                                        "allMatch(this::mayWait)",
+                                        "anyMatch(this::mayWait)"))
+                        .in(Scenario.AWAY),
+                new Mutant(
                                 "a claim keeps nothing for a win that is on record",
                                 new Edit("books/leader/NeededClaims", "state.isSettled(bid) ||", ""))
                         .in(Scenario.WINDOWS),
