@@ -121,6 +121,25 @@ class FullShardTest extends ApiTest {
         api.patch("sale", "{\"status\": \"paused\"}").expect(200);
     }
 
+    /** Bidders are given no names or labels. */
+    @Test
+    void aBidderThatHasEveryOfferIsNotTakenToLackTheLabels() {
+        String labels = IntStream.range(0, 20)
+                .mapToObj("\"label-%040d\""::formatted)
+                .toList()
+                .toString();
+        for (int number = 0; number < 20; number++) {
+            api.put(TestApi.campaign("sale-" + number)).expect(201);
+            api.patch("sale-" + number, "{\"labels\": " + labels + "}").expect(200);
+        }
+        api.shards.forEach(MemoryShard::catchUp);
+        hearCount(new Heap(614 << 20, 500 << 20, 10L * SAMPLE.offer().length));
+        api.put(TestApi.campaign("behind")).expect(507);
+
+        hearCount(new Heap(614 << 20, 500 << 20, 20L * SAMPLE.offer().length));
+        api.put(TestApi.campaign("fits")).expect(201);
+    }
+
     private void hearCount(Heap heap) {
         var report = new NodeReport("bidder", Role.BIDDER, "east", List.of(), Traffic.NONE).withHeap(heap);
         api.api.hear(StatusFrame.decode(new StatusFrame(List.of(report), List.of()).encode()));

@@ -32,11 +32,11 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
     /** A bidder's count is taken to hold for up to so many times as much again. */
     private static final double MOST_ALIKE = 4;
 
-    private record Held(Usage usage, long modelBytes) {
-        static final Held NOTHING = new Held(Usage.NONE, 0);
+    private record Held(Usage usage, long offerBytes, long modelBytes) {
+        static final Held NOTHING = new Held(Usage.NONE, 0, 0);
 
         Held plus(Held more) {
-            return new Held(usage.plus(more.usage), modelBytes + more.modelBytes);
+            return new Held(usage.plus(more.usage), offerBytes + more.offerBytes, modelBytes + more.modelBytes);
         }
     }
 
@@ -78,7 +78,7 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
     private static long bytesToCome(Heap heap, Held held, long moreStoredBytes) {
         long ofContents =
                 heap.neededBytes() - FIXED_BYTES - BYTES_A_CAMPAIGN * held.usage.campaigns() - held.modelBytes;
-        double toCome = (double) (held.usage.bytes() + moreStoredBytes) / (double) Math.max(1, heap.storedBytes()) - 1;
+        double toCome = (double) (held.offerBytes + moreStoredBytes) / (double) Math.max(1, heap.storedBytes()) - 1;
         return (long) ((double) Math.max(0, ofContents) * Math.clamp(toCome, 0, MOST_ALIKE));
     }
 
@@ -98,6 +98,7 @@ public record BidderRoom(Shards shards, Supplier<List<NodeReport>> liveBidders) 
         try {
             return shard.read(books -> new Held(
                     books.reports().usage(),
+                    books.state().offerBytes(),
                     books.state().models().all().stream()
                             .mapToLong(BidderRoom::heapBytesFor)
                             .sum()));

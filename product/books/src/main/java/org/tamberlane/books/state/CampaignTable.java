@@ -104,6 +104,10 @@ final class CampaignTable {
         return new Definitions(fetch.shard(), fetch.after(), page);
     }
 
+    long offerBytes() {
+        return offerBytes;
+    }
+
     Usage usage() {
         return new Usage(byNumber.size() - deletedCount, offerBytes + namingBytes + groups.namingBytes());
     }

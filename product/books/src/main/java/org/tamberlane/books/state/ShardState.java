@@ -246,6 +246,11 @@ public final class ShardState {
         return campaigns.months;
     }
 
+    /** The part of the {@link #usage} that bidders are given, which has no names or labels. */
+    public long offerBytes() {
+        return campaigns.offerBytes();
+    }
+
     public Usage usage() {
         return campaigns.usage();
     }
