@@ -107,6 +107,23 @@ class BackupMomentTest {
         }
     }
 
+    @Test
+    void anEditThatStopsACampaignDoesNotWaitForThePause() throws Exception {
+        try (var fleet = new TestFleet(folder, ALL)) {
+            found(fleet);
+            var made = new AtomicInteger();
+            // A stall can slow any one edit, but none that waits for the pause is this quick.
+            await().atMost(TestFleet.PATIENCE).pollInSameThread().untilAsserted(() -> {
+                int number = made.getAndAdd(TestFleet.SHARDS);
+                create(fleet, number);
+                long startNanos = System.nanoTime();
+                fleet.shard("a", 0).pauseEdits(true);
+                fleet.json("a", "PATCH", "/v1/campaigns/" + id(number), "{\"status\": \"paused\"}");
+                assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(ShardLeader.LONGEST_EDIT_PAUSE);
+            });
+        }
+    }
+
     private static void found(TestFleet fleet) throws Exception {
         for (String name : ALL) {
             fleet.onDisk(name, "init");

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
 import org.tamberlane.books.command.Command;
@@ -17,6 +18,7 @@ import org.tamberlane.books.command.EditCommand;
 import org.tamberlane.books.command.Merge;
 import org.tamberlane.books.command.Result;
 import org.tamberlane.books.leader.DateWait;
+import org.tamberlane.books.leader.EmbargoPlan;
 import org.tamberlane.books.state.CommandCheck;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.consensus.ReplicatedLog;
@@ -87,6 +89,15 @@ final class AdminEntries {
         boolean needsEntry = isReady(others) || largeHasRoom();
         long dueNanos = needsEntry ? takenNanos : takenNanos + QUIET_NANOS;
         return !(needsEntry || isReady(small)) || latestNanos - dueNanos < 0 ? latestNanos : dueNanos;
+    }
+
+    /** Whether a command waits that stops bids, takes back a campaign's money, or cuts a group. */
+    boolean hasStop() {
+        return books.withBooks(now -> Stream.of(others, small, large)
+                .flatMap(Queue::stream)
+                .map(Waiting::command)
+                .filter(each -> !(each instanceof EditCommand.Edit) || EmbargoPlan.recalls(each, now.state()))
+                .anyMatch(each -> EmbargoPlan.mayCut(each, now.state())));
     }
 
     int bulkCredit() {

@@ -168,7 +168,8 @@ public final class ShardLeader {
             return;
         }
 
-        if (arePaused()) {
+        // What came before a stop goes with it, so that the order is kept. That costs the backup another try.
+        if (arePaused() && !adminEntries.hasStop()) {
             append(held, List.of(), books.withBooks(_ -> nextEntry(held)));
             return;
         }
