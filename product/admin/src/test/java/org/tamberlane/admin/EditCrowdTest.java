@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.admin.http.Admission;
 import org.tamberlane.admin.shard.Shard;
 import org.tamberlane.books.command.EditCommand;
 
@@ -36,7 +37,8 @@ class EditCrowdTest {
 
     @BeforeEach
     void start() throws IOException {
-        api = new TestApi(dir);
+        // No edit of the crowd may tire of its queue, however slow the machine is.
+        api = new TestApi(dir, new Admission(Duration.ofHours(1), Duration.ofHours(1)), TestApi.FLEET);
         List.of("sale", "other").forEach(id -> api.put(campaign(id)).expect(201));
         IntStream.range(0, 32).forEach(i -> api.put(campaign("crowd" + i)).expect(201));
         api.call("PUT", "/v1/orders/spring", "{\"advertiser\": \"acme\", \"daily_budget\": 100}")
@@ -74,6 +76,25 @@ class EditCrowdTest {
 
         api.patch("sale", "{\"daily_budget\": 99}").expect(503);
         api.patch("sale", "{\"daily_budget\": 5}").expect(200);
+    }
+
+    @Test
+    void aPauseGetsThroughThoughItRaisesALimitOrIsAnAdvertisersFirstRecord() throws IOException {
+        crowd(1_024, i -> "crowd" + i % 32, "{\"daily_budget\": 99}");
+
+        assertThat(List.of(
+                        api.patch("sale", "{\"status\": \"paused\", \"daily_budget\": 200}"),
+                        api.call("PUT", "/v1/advertisers/acme", "{\"status\": \"paused\"}")))
+                .extracting(answer -> answer.response().statusCode())
+                .containsExactly(200, 201);
+    }
+
+    @Test
+    void aPriceIsJudgedAgainstTheStoredPrice() throws IOException {
+        crowd(1_024, i -> "crowd" + i % 32, "{\"daily_budget\": 99}");
+
+        api.patch("sale", "{\"bid_cpm\": 1.26}").expect(503);
+        api.patch("sale", "{\"bid_cpm\": 1.25}").expect(200);
     }
 
     @Test

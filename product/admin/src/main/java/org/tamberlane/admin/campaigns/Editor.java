@@ -20,7 +20,6 @@ import org.tamberlane.books.command.FileRows;
 import org.tamberlane.books.command.Limits;
 import org.tamberlane.books.command.WriteOutcome;
 import org.tamberlane.books.report.Usage;
-import org.tamberlane.books.state.CampaignTerms;
 import org.tamberlane.campaign.codec.PackedCampaign;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
@@ -53,18 +52,11 @@ final class Editor implements Call.Arrival, AutoCloseable {
     static Urgency.@Nullable Standing standing(Shard shard, String id) {
         return shard.read(books -> Optional.ofNullable(
                                 books.state().campaignsById().get(id))
-                        .map(book -> {
-                            CampaignTerms terms = book.terms();
-                            return new Urgency.Standing(
-                                    new Limits(
-                                            terms.status(),
-                                            terms.dailyNanoUsd(),
-                                            terms.totalNanoUsd(),
-                                            terms.bidNanoUsd()),
-                                    terms.endMillis(),
-                                    book.today().committedNanoUsd(),
-                                    book.budget().lifetimeCommittedNanoUsd());
-                        }))
+                        .map(book -> new Urgency.Standing(
+                                Limits.of(book.packed()),
+                                book.terms().endMillis(),
+                                book.today().committedNanoUsd(),
+                                book.budget().lifetimeCommittedNanoUsd())))
                 .orElse(null);
     }
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -58,6 +59,10 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
     @Override
     public Urgency.@Nullable Standing standing() {
         return first.read(books -> books.reports().group(id))
+                // An advertiser's campaigns bid before it has a record, so its first one can be a cut.
+                .or(() -> id.kind() == GroupId.Kind.ADVERTISER
+                        ? Optional.of(Group.unlimited(id, id.name()))
+                        : Optional.empty())
                 .map(group -> new Urgency.Standing(
                         Limits.of(group),
                         group.endTime() == null

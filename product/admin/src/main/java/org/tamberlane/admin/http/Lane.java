@@ -22,7 +22,7 @@ public enum Lane {
     ERASURE("erasures", 64, 0),
     /** Edits of a large campaign's budgets, price or status. */
     LARGE_EDIT("edits of large campaigns", 32, 192),
-    /** Those of them that only tighten. */
+    /** Those of them that only tighten, or that cut deeply. */
     LARGE_CUT("cuts of large campaigns", 32, 96),
     /** Both kinds, once they are committed. */
     EDIT_ANSWER("answers to edits of large campaigns", 4, 128),

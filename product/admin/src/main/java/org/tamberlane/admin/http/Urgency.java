@@ -23,7 +23,7 @@ public enum Urgency {
     ORDINARY(256, 512),
     /** It only tightens, and leaves over half of what is left. A tool that adjusts budgets sends crowds of these. */
     TRIM(128, 512),
-    /** It stops, or takes at least half of the money, the price or the time that is left. */
+    /** It stops, or takes at least half of the money, the price or the time that is left, whatever else it does. */
     CUT(192, 2_048);
 
     private static final Set<String> LIMITS =
@@ -56,7 +56,7 @@ public enum Urgency {
             if (changes.isEmpty()) {
                 return ifUnchanged;
             }
-            return changes.contains(ORDINARY) ? ORDINARY : changes.contains(CUT) ? CUT : TRIM;
+            return changes.contains(CUT) ? CUT : changes.contains(ORDINARY) ? ORDINARY : TRIM;
         } catch (InvalidFieldException _) {
             return ORDINARY; // Its plan says what is wrong with it.
         }

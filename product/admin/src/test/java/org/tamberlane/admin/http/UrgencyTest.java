@@ -24,7 +24,9 @@ class UrgencyTest {
     @CsvSource(delimiter = '|', textBlock = """
             "status": "paused"                       | CUT
             "status": "archived", "name": "old"      | CUT
+            "status": "paused", "daily_budget": 101  | CUT
             "daily_budget": 0                        | CUT
+            "daily_budget": 5, "bid_cpm": 3          | CUT
             "daily_budget": "90"                     | CUT
             "total_budget": 1000000                  | CUT
             "bid_cpm": 1                             | CUT
@@ -34,7 +36,7 @@ class UrgencyTest {
             "bid_cpm": 1.9                           | TRIM
             "end_time": "2027-01-10T00:00:00Z"       | TRIM
             "daily_budget": 101                      | ORDINARY
-            "status": "paused", "daily_budget": 101  | ORDINARY
+            "daily_budget": 99, "bid_cpm": 3         | ORDINARY
             "end_time": null                         | ORDINARY
             "name": "new"                            | ORDINARY
             "daily_budget": -1                       | ORDINARY
