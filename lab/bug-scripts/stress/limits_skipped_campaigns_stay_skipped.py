@@ -11,7 +11,8 @@ from lib.fixtures import campaign
 from lib.stress import CONTROL, at, one_region, store
 from lib.limits_common import domains, give_heap, metric, restart
 
-HEAP, CAMPAIGNS, SITES = "-Xmx160m", 260, 5000
+HEAP = "-Xmx160m -XX:SoftMaxHeapSize=160m -XX:+UseG1GC"  # on few processors, the cluster sets a higher soft limit
+CAMPAIGNS, SITES = 260, 5000
 POOL, DRAW = domains(20_000), random.Random(2)
 
 
