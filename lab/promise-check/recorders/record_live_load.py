@@ -55,7 +55,7 @@ class LiveAudiences:
         audience, node = rng.choice([None, "brief", "lasting"]), rng.choice(run.fleet.named("bidder"))
         how = rng.choice(["allowed"] * 6 + ["forbidden"] * 2 + ["changed"] * bool(audience))
         signals, headers = rng.choice(FORBIDDING) if how == "forbidden" else ("gdpr=0", {})
-        path = f"{self.pixels[audience] if audience else '/sync/euro'}?{signals}" + "&cb=7" * (how == "changed")
+        path = f"{self.pixels[audience] if audience else '/sync/euro'}?{signals}" + "&gdrp=1" * (how == "changed")
         headers = headers | ({"Cookie": f"other=1; tamberlane_id={cookie}"} if cookie else {})
         port = run.fleet.nodes[node]["bid_port"]
         answer = await run.http.call(port, "GET", path, b"", headers, 10, "events")
