@@ -31,4 +31,6 @@ The scripts now get 507 after 1,200 and 100 campaigns, and the bidder goes on bi
 - The first import of a new kind can still be accepted before any bidder has counted it. Its last campaigns are then skipped.
 - A skipped campaign is tried again only at its next edit, or when the bidder restarts. The funnel does not name this cause; the metric, its alert and the log do.
 - A fleet of long lists may get 507 for a large import of plain ads, which passes if it is sent in parts.
+- The count allows for a rebuild of all postings at once, so it is stricter than the heap was. A second tester found that 1,600 campaigns of 5,000 sites ran in 614 MiB before, and that 267 of them are now skipped. At about 2,100 the old build ended. The changelog has the step.
+- An edit that shrinks the stored size and grows the heap, as when ads are traded for lists, gets no 507, and may be skipped.
 - Brokers and ledger nodes still do not count their own heaps.

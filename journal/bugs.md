@@ -559,6 +559,8 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-corrected-zero-keeps-total-budget](bug-corrected-zero-keeps-total-budget.md) | A zero that was corrected after its day was final kept its whole bid out of the total budget |
 | [bug-crowd-of-edits-gets-cuts-refused](bug-crowd-of-edits-gets-cuts-refused.md) | A crowd of edits got every cut refused |
 | [bug-cut-off-node-refuses-slowly](bug-cut-off-node-refuses-slowly.md) | A node that was cut off refused too slowly |
+| [bug-cut-waits-for-backup](bug-cut-waits-for-backup.md) | A cut waited for a backup |
+| [bug-cuts-taken-for-raises](bug-cuts-taken-for-raises.md) | In a crowd, some pauses and cuts were taken for raises |
 | [bug-disk-seems-empty-of-wins](bug-disk-seems-empty-of-wins.md) | A disk's only copy of wins could be given away |
 | [bug-edits-dated-before-an-outage](bug-edits-dated-before-an-outage.md) | An edit just after an outage was on record as made at its start |
 | [bug-election-counts-addition-twice](bug-election-counts-addition-twice.md) | An election counted an addition twice |
@@ -574,10 +576,12 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-idle-shards-fill-heap](bug-idle-shards-fill-heap.md) | An idle ledger with many shards filled its heap |
 | [bug-import-removes-fees-unasked](bug-import-removes-fees-unasked.md) | An import removed fees without asking |
 | [bug-kept-events-never-written](bug-kept-events-never-written.md) | A new bidder kept its events only in memory |
+| [bug-labels-refuse-campaigns-that-fit](bug-labels-refuse-campaigns-that-fit.md) | Names and labels got campaigns refused that every bidder could hold |
 | [bug-last-try-overwrites-end](bug-last-try-overwrites-end.md) | A form's last try overwrote a colleague's end |
 | [bug-late-addition-revives-erased-user](bug-late-addition-revives-erased-user.md) | A late addition brought an erased user back |
 | [bug-late-erasure-lifts-live-block](bug-late-erasure-lifts-live-block.md) | A late erasure lifted a live block |
 | [bug-ledger-node-does-not-leave](bug-ledger-node-does-not-leave.md) | A ledger node hung in its stop, or stayed after its replacement |
+| [bug-lists-compete-for-a-stores-room](bug-lists-compete-for-a-stores-room.md) | Lists still compete for a store's room |
 | [bug-log-report-takes-unpriced-repeat](bug-log-report-takes-unpriced-repeat.md) | The manual's report from the auction log priced a win at its bid |
 | [bug-lookalike-advertiser-escapes-balance](bug-lookalike-advertiser-escapes-balance.md) | A sheet's `Acme` spent outside acme's balance |
 | [bug-lost-fingerprints-lift-caps](bug-lost-fingerprints-lift-caps.md) | Lost fingerprints let a fleet take another user key |
@@ -605,6 +609,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-stop-on-small-disk-lifts-block](bug-stop-on-small-disk-lifts-block.md) | A stop on a nearly full disk dropped pixels and marked no audience |
 | [bug-token-takes-audience-that-another-names](bug-token-takes-audience-that-another-names.md) | A limited token made an audience that another advertiser's campaign named |
 | [bug-unclaimed-wins-written-off](bug-unclaimed-wins-written-off.md) | Timely wins were written off though their bidder was back in time |
+| [bug-version-lets-erased-member-back](bug-version-lets-erased-member-back.md) | A version does not keep an erased member out of a live audience |
 | [bug-vote-on-full-disk](bug-vote-on-full-disk.md) | A vote on a full disk cost a node its whole log |
 | [bug-waiting-wins-past-the-limit](bug-waiting-wins-past-the-limit.md) | Past 50,000 waiting wins, a final day's wins stayed written off |
 | [bug-way-back-strands-spool](bug-way-back-strands-spool.md) | One spooled win with fees stranded the others after the way back |
