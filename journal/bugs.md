@@ -588,6 +588,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-mended-file-takes-others-money](bug-mended-file-takes-others-money.md) | One bidder's mended file got another bidder's timely wins written off |
 | [bug-modifiers-silence-all-campaigns](bug-modifiers-silence-all-campaigns.md) | A few hundred campaigns with many modifiers stopped every advertiser's bids |
 | [bug-old-form-overwrites-colleague](bug-old-form-overwrites-colleague.md) | An old form overwrote a colleague's end, name or labels |
+| [bug-old-receipts-delay-a-repeat](bug-old-receipts-delay-a-repeat.md) | A bidder that woke from a freeze throttled its own bids |
 | [bug-one-pixel-took-the-ration](bug-one-pixel-took-the-ration.md) | One pixel used up the other audiences' ration |
 | [bug-order-edit-stops-member](bug-order-edit-stops-member.md) | A new budget on an order stopped a member for good |
 | [bug-outage-drops-events](bug-outage-drops-events.md) | An outage dropped clicks, conversions, additions and some wins |

@@ -94,6 +94,7 @@ public final class NoticeSender<T> {
 
     private long answeredNanos;
     private long unqueuedNanos;
+    private long outageEndNanos;
 
     // As of the latest receipts.
     private long tookNanos;
@@ -109,6 +110,7 @@ public final class NoticeSender<T> {
         nextId = firstId;
         answeredNanos = nowNanos - STALL_NANOS;
         unqueuedNanos = nowNanos;
+        outageEndNanos = answeredNanos;
     }
 
     public boolean hasRoom() {
@@ -147,7 +149,10 @@ public final class NoticeSender<T> {
             // This ends an outage, whose length says nothing of the next step, and in which any batch may have been
             // lost.
             tookNanos = REPEAT_NANOS;
+            outageEndNanos = nowNanos;
             assumeLost();
+        } else if (tookNanos >= STALL_NANOS && nowNanos - outageEndNanos < REPEAT_NANOS) {
+            tookNanos = REPEAT_NANOS; // It has waited through the same outage.
         } else {
             window.answered(
                     sent.size(),

@@ -87,6 +87,17 @@ class NoticeSenderTest {
         assertThat(sender.window().size()).isEqualTo(SendWindow.FIRST);
     }
 
+    /** A node that wakes reads the receipts that waited in its socket, and then sends into a link that has died meanwhile. */
+    @Test
+    void noReceiptThatWaitedThroughAFreezeSlowsTheNextRepeat() {
+        for (long batch = 1; batch <= 3; batch++) {
+            var _ = sender.receive(new Receipts(0, batch, List.of(Receipt.SAVED)), 90_000 * MILLIS);
+        }
+        sender.send(ONE_WIN, "", "a", 90_010 * MILLIS);
+        sender.repeat("a", 90_800 * MILLIS);
+        assertThat(sent).containsExactly(4L, 4L);
+    }
+
     @ParameterizedTest
     @CsvSource({"450, 1000000, false", "20, 1000, true"})
     void aSlowLinkMakesItBehindThoughTheLogIsNotAndALongWayDoesNot(long wayMillis, int perSecond, boolean behind) {
