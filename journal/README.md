@@ -300,6 +300,7 @@ Read these first. The rest of the design follows from them.
 
 | Entry | Tells of |
 |---|---|
+| [checks-restored-with-format-10](checks-restored-with-format-10.md) | Which loosened checks are restored |
 | [each-call-fails](each-call-fails.md) | Failing each call at every node |
 | [format-10](format-10.md) | Why these fixes have a format, and not a revision |
 | [kept-notices](kept-notices.md) | Where events and unverified wins wait |

@@ -41,5 +41,7 @@ These are from reading, and have no test. Each fix's entry has more.
 - An edit that is made while the ledger awaits its time keeps the time that stood still. A second `confirm-time` during the first one's wait returns at once.
 - A bidder that starts with an expired certificate serves it.
 - A profiles node of an earlier release ignores the mark for dropped members.
+- When both peers freeze for 0.6 s, a cut that is sent 0.2 s before they wake is now refused. A later `start_time` or narrower targeting counts as a raise in a crowd.
+- In the middle of a roll, a backup under constant edits can get 503, since older leaders can't pause them.
 - In a crowd of edits a raise's 503 takes 3 to 5 s, and more deep cuts than a node can commit get some refused.
 - The rule for a lost vote is not in the gate's model, and the dating of edits is not in the simulator.

@@ -61,7 +61,12 @@ class FailedSeedsTest {
 
     /** Expected to fail. See journal/seeds-of-0.4.0.md. */
     @ParameterizedTest(name = "{0}: {1}")
-    @CsvSource({"48003380, wall time is still", "48038742, wall time is still", "48042856, of what it can"})
+    @CsvSource({
+        "48003380, wall time is still",
+        "48038742, wall time is still",
+        "48042856, of what it can",
+        "189011047141520, was booked to"
+    })
     void aKnownIssueStillShows(long seed, String symptom) {
         var outcome = Simulation.run(Simulation.Plan.ANY, seed, _ -> {});
         assertThat(outcome.failure()).hasMessageContaining(symptom);
