@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ import org.tamberlane.exchange.openrtb.Protobuf;
 /** An exchange that bills late and reports losses in its requests, as docs/billing-windows.md describes it. */
 class LateBillingTest {
     private static final long BID = 4_000_000;
+
+    /** No horizon is shorter than the win window and 20 s. A win has 2 s more, and its bidder's stamp may lag by a permit. */
+    private static final Duration PAST_THE_HORIZON = ofSeconds(2 + 20 + 2 + 2);
+
     private static final String BANNER = "\"banner\": {\"w\": 300, \"h\": 250}";
 
     private List<ClusterFile.Node> bidders;
@@ -59,6 +64,7 @@ class LateBillingTest {
             assertThat(Http.bid(url(0, "default"), request("rich", BANNER + ", \"exp\": 21601", "")))
                     .isEmpty();
             JsonNode prompt = Http.awaitBid(url(0, "default"), request("rich", BANNER, ""));
+            long promptNanos = System.nanoTime();
 
             // The budget covers one bid, so a second shows that the loss gave the money back.
             JsonNode lost = Http.awaitBid(url(0, "slow"), request("poor", BANNER, ""));
@@ -83,6 +89,7 @@ class LateBillingTest {
                     ofSeconds(90),
                     () -> admin.spend("rich").held() == 2 * BID);
             assertThat(admin.spend("rich").heldLong()).isEqualTo(2 * BID);
+            Thread.sleep(PAST_THE_HORIZON.minusNanos(System.nanoTime() - promptNanos));
             assertThat(Http.get(prompt.get("burl").asText().replace("${AUCTION_PRICE}", "4"))
                             .statusCode())
                     .isEqualTo(410);
