@@ -8,4 +8,6 @@ The exchange's record showed that every win had waited until 3.3 s after the wak
 2. About 250 wins had gathered in the sockets, which is just the first window. They went into a link that had died meanwhile, and left no room for a later batch that could have shown their loss. With a few less, the test passes, which is why it had not failed before.
 3. New wins got 503 while the ledger had been heard for 3 s, which the throttle takes for overload.
 
-A receipt that took as long as an outage, and comes within 0.75 s of one's end, now says nothing of the next answer's time. So the lost batch is repeated after 0.75 s. `NoticeSenderTest.noReceiptThatWaitedThroughAFreezeSlowsTheNextRepeat` failed first. The fault test is unchanged, and the fix costs nothing that we know of.
+A receipt that took as long as an outage, and comes within 0.75 s of one's end, now says nothing of the next answer's time. So the lost batch is repeated after 0.75 s. `NoticeSenderTest.noReceiptThatWaitedThroughAFreezeSlowsTheNextRepeat` failed first. The fault test is unchanged.
+
+A second reader, which was a model, inferred a cost that has no test yet. If receipts come only in bursts over 2.5 s apart, whole bursts now count as 0.75 s, so the window stays at 250 and the ledger's rate is overstated.

@@ -10,6 +10,6 @@
 
 **Tests.** `PastHorizonTest.aWinThatWaitedInMemoryIsJudgedByWhenItsBidderTookIt` failed first, with an open day and with a final one. `RefusedNoticesTest.aRefusalStopsCountingWhenTheSpoolBringsItsWin` had used the bug to get its first refusal, and now sends two late retries.
 
-`LateBillingTest` sent a win as soon as its money had lapsed, and expected 410. Under its horizon of 5 s, which is below the least that the books keep, that is up to 7 s before a taken win is too old. It now waits for that, and still sends the win once.
+`LateBillingTest` sent a win as soon as its money had lapsed, and expected 410. Under its horizon of 5 s, which is below the least that the books keep, that is up to 7 s before a taken win is too old. It now waits for that, and still sends the win once. A second reader, which was a model, judged that **not as strict**: the manual promised 410 past the horizon, and named neither the floor nor the slack, which had held only for spooled wins. The manual now states both. Whether to tighten the rule again, and a test of both sides of the limit, are still open.
 
 **Cost.** The rule waits for format 10. A bidder's stamp lags by its link, so the horizon is later by that much, which was already so for spooled wins. No message grows.
