@@ -66,13 +66,22 @@ class PastHorizonTest {
         assertThat(story.books.reports().refusals()).isEmpty();
     }
 
+    @Test
+    void theStaleStampOfABidderThatWasCutOffMakesNoLateWinTimely() {
+        story.pass(TWO_HOURS);
+        var takenBy = new TakenBy(7, first.stampMillis() + TWO_HOURS / 2 - 500, false);
+
+        assertThat(story.notify(new Notice(Notice.Kind.WIN, first, DOLLAR, 0, takenBy)))
+                .isNotEqualTo(Receipt.SAVED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aWinThatWaitedInMemoryIsJudgedByWhenItsBidderTookIt(boolean dayEnds) {
         if (dayEnds) {
             story.wall("2027-01-05T00:00:01Z");
         }
-        story.pass(TWO_HOURS);
+        story.pass(TWO_HOURS / 2 + 10_000);
         long horizonMillis = first.stampMillis() + TWO_HOURS / 2;
 
         Receipt timely =

@@ -236,6 +236,17 @@ final class TakenWins {
         return copy.sent.ageMillis() <= copy.sent.windowMillis;
     }
 
+    /** A first attempt that was held up for longer than its bidder waits. That has spooled the win, which comes again. */
+    boolean isSuperseded(Notice notice) {
+        long ledgerMillis = world.shards()
+                .get(notice.bid().shard())
+                .books()
+                .state()
+                .timeline()
+                .ledgerMillis();
+        return !notice.takenBy().forwarded() && ledgerMillis - notice.takenBy().takenStampMillis() > 10_000;
+    }
+
     /** However long a notice has waited, its age counts from when its bidder took it, if that had heard a stamp by then. */
     void refused(SentBid sent, Notice notice) {
         List<Copy> same = copiesOf(sent, notice);

@@ -65,6 +65,10 @@ final class WinChecks {
                 lost(sent);
             } else if (receipts.get(i) == Receipt.GONE) {
                 refused(sent, notice);
+                if (taken.isSuperseded(notice)) {
+                    sent.updateRisk();
+                    continue;
+                }
                 taken.refused(sent, notice);
             } else {
                 saved(sent, notice, rows);

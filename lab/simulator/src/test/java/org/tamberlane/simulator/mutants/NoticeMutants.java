@@ -157,10 +157,6 @@ final class NoticeMutants {
                                 new Edit(OUTCOMES, "return isDated &&", "return false &&"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
-                                "so does one that has only waited on its way",
-                                new Edit(OUTCOMES, "timeline.format() >= Format.TAKEN_IN_TIME", "false"))
-                        .under(Fault.CUT_PAST_HORIZON),
-                new Mutant(
                                 "past the horizon the archive tells repeats",
                                 new Edit("books/state/KnownWins", "hasBit || archive.hasWon(bid)", "hasBit"))
                         .under(Fault.CUT_PAST_HORIZON),

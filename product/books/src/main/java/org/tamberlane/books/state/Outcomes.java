@@ -18,6 +18,9 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** Tells what each notice is: a loss, a first win, a further notice of one, or one to refuse. */
 final class Outcomes {
+    /** Twice the longest that a win waits before it is spooled. An older stamp is a cut-off bidder's, and dates nothing. */
+    private static final long FRESH_STAMP_MILLIS = 15_000;
+
     final BidSet won = new BidSet();
     final BidSet lost = BidSet.ofRuns();
 
@@ -246,8 +249,9 @@ final class Outcomes {
 
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since, on disk or in memory. */
     private boolean isOwedRecord(NoticeFields notice) {
-        boolean isDated =
-                notice.isForwarded() || (notice.takenStampMillis() > 0 && timeline.format() >= Format.TAKEN_IN_TIME);
+        boolean isFresh = notice.takenStampMillis() > 0
+                && timeline.stampMillis() - notice.takenStampMillis() <= FRESH_STAMP_MILLIS;
+        boolean isDated = notice.isForwarded() || (isFresh && timeline.format() >= Format.TAKEN_IN_TIME);
         return isDated && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice);
     }
 
