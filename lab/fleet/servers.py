@@ -11,7 +11,7 @@ from pathlib import Path
 
 import load
 from machine import Machine, get_when_ready
-from plan import EXCHANGES, FILES_PORT, Node, Plan
+from plan import ALLOWANCE_MILLIS, EXCHANGES, FILES_PORT, Node, Plan
 from sampling import machine_times
 
 SENTINEL_SIZES = ("970x250", "160x600", "300x600", "336x280")
@@ -40,7 +40,7 @@ def prepare(plan: Plan, launcher: Path) -> None:
             {
                 "name": name,
                 "key_files": [f"secrets/{name}"],
-                "network_allowance": "10ms",
+                "network_allowance": f"{ALLOWANCE_MILLIS}ms",
                 "final_losses": name == "final-losses",
                 "states_gdpr": True,
             }

@@ -7,6 +7,12 @@ public abstract class Call {
 
     protected long writtenMicros;
 
+    /** What a capture of its packets would show. The answer's size is right only if calls are not pipelined. */
+    protected int localPort;
+
+    protected int requestWireBytes;
+    protected int answerWireBytes;
+
     /** It fails unsent if no connection is free by then. */
     protected abstract long sendByMicros();
 

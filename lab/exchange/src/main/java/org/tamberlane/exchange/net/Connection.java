@@ -23,6 +23,7 @@ final class Connection implements Sockets.Listener {
     private final @Nullable TlsSession tls;
     private byte[] unread = NOTHING;
     private int fd;
+    private int localPort;
     private boolean established;
     private int failure = Event.BROKEN;
 
@@ -47,6 +48,8 @@ final class Connection implements Sockets.Listener {
         call.write(request.clear());
         awaited.add(call);
         Text bytes = seal(request);
+        call.localPort = localPort;
+        call.requestWireBytes = bytes == null ? 0 : bytes.length();
         call.sentMicros = WallClock.micros();
         boolean sent = bytes != null && sockets.send(fd, bytes.bytes(), bytes.length());
         call.writtenMicros = WallClock.micros();
@@ -70,6 +73,7 @@ final class Connection implements Sockets.Listener {
 
     @Override
     public void connected() {
+        localPort = sockets.localPort(fd);
         if (tls == null) {
             establish();
         } else {
@@ -79,6 +83,9 @@ final class Connection implements Sockets.Listener {
 
     @Override
     public void received(byte[] bytes, int length, long kernelMicros) {
+        if (!awaited.isEmpty()) {
+            awaited.element().answerWireBytes += length;
+        }
         if (tls == null) {
             read(bytes, length, kernelMicros);
             return;

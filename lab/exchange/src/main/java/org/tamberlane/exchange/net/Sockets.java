@@ -111,6 +111,17 @@ public final class Sockets implements AutoCloseable {
         }
     }
 
+    int localPort(int fd) {
+        byte[] sockaddr = new byte[28];
+        try {
+            int _ = (int) Libc.GETSOCKNAME.invokeExact(
+                    fd, MemorySegment.ofArray(sockaddr), MemorySegment.ofArray(new int[] {sockaddr.length}));
+        } catch (Throwable t) {
+            throw failure(t);
+        }
+        return ByteBuffer.wrap(sockaddr).getChar(2);
+    }
+
     /** Whether all of it went. Requests are far smaller than a socket's buffer, so anything less is a failure. */
     boolean send(int fd, byte[] bytes, int length) {
         try {

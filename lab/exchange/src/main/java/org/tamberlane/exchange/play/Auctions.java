@@ -2,6 +2,8 @@ package org.tamberlane.exchange.play;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import org.tamberlane.exchange.record.Bid;
 import org.tamberlane.exchange.record.Bidder;
 import org.tamberlane.exchange.record.Event;
 import org.tamberlane.exchange.record.EventWriter;
+import org.tamberlane.exchange.record.LateBid;
 import org.tamberlane.exchange.record.Part;
 import org.tamberlane.exchange.workload.Outcome;
 import org.tamberlane.exchange.workload.Request;
@@ -43,6 +46,7 @@ final class Auctions {
     private final List<Endpoint> endpoints = new ArrayList<>();
 
     private final EventWriter record;
+    private final Path lateBids;
     private final Notices notices;
     private final Visitors visitors;
     private final @Nullable Gzip gzip;
@@ -73,6 +77,7 @@ final class Auctions {
         this.idPrefix = part.requestIdPrefix();
         this.targets = plan.targets;
         this.record = record;
+        this.lateBids = LateBid.fileOf(plan.record, part);
         this.notices = notices;
         this.visitors = visitors;
         this.gzip = plan.gzip ? new Gzip() : null;
@@ -166,6 +171,25 @@ final class Auctions {
                 bids.add(judge(bid, response.flaw(id, rates), response.currency(), bids, kernelMicros));
             }
             end(bids.isEmpty() ? Event.UNREADABLE : status, kernelMicros, bids);
+            if (!bids.isEmpty() && kernelMicros - sentMicros > request.tmaxMillis() * 1000L) {
+                late(bids, kernelMicros).appendTo(lateBids);
+            }
+        }
+
+        private LateBid late(List<Bid> bids, long kernelMicros) {
+            InetSocketAddress bidder = targets.get(targetIndex).address();
+            return new LateBid(
+                    bids.stream().map(Bid::id).toList(),
+                    bidder.getHostString(),
+                    bidder.getPort(),
+                    localPort,
+                    requestWireBytes,
+                    answerWireBytes,
+                    request.tmaxMillis(),
+                    dueMicros,
+                    sentMicros,
+                    writtenMicros,
+                    kernelMicros);
         }
 
         @Override

@@ -19,9 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.tamberlane.exchange.Json;
 import org.tamberlane.exchange.record.Answer;
 import org.tamberlane.exchange.record.Bid;
 import org.tamberlane.exchange.record.Event;
+import org.tamberlane.exchange.record.LateBid;
 import org.tamberlane.exchange.record.Notice;
 import org.tamberlane.exchange.record.Notice.Kind;
 import org.tamberlane.exchange.record.Recording;
@@ -98,6 +100,21 @@ class ExchangeTest {
                 .hasSizeGreaterThan(50)
                 .allMatch(answer -> answer.endMicros() - answer.sentMicros() >= 1_000_000);
         assertThat(wonIds()).isEmpty();
+
+        Path named = LateBid.fileOf(record, Recording.open(record).parts().getFirst());
+        List<LateBid> late = Json.MAPPER
+                .readerFor(LateBid.class)
+                .<LateBid>readValues(named.toFile())
+                .readAll();
+        assertThat(late.stream().flatMap(bid -> bid.bids().stream()))
+                .containsExactlyInAnyOrderElementsOf(answers.stream()
+                        .flatMap(answer -> answer.bids().stream())
+                        .map(Bid::id)
+                        .toList());
+        assertThat(late).allSatisfy(bid -> {
+            assertThat(east.callers).containsEntry(bid.bids().getFirst(), bid.generatorPort());
+            assertThat(bid.bidderPort()).isEqualTo(east.target().address().getPort());
+        });
     }
 
     @Test

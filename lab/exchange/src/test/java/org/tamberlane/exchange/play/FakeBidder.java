@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import org.tamberlane.exchange.Json;
@@ -17,6 +18,10 @@ import org.tamberlane.exchange.record.Bidder;
 /** Bids $2 on the first slot of every request, under the request's id, and lists the notices that it gets. */
 final class FakeBidder implements AutoCloseable {
     final List<String> notices = new CopyOnWriteArrayList<>();
+
+    /** The port that each request came from, by its id. */
+    final Map<String, Integer> callers = new ConcurrentHashMap<>();
+
     volatile int noticeStatus = 204;
     volatile long bidDelayMillis;
 
@@ -55,6 +60,7 @@ final class FakeBidder implements AutoCloseable {
                 .readTree(call.getRequestBody().readAllBytes())
                 .path("id")
                 .asText();
+        callers.put(id, call.getRemoteAddress().getPort());
         String lurl = call.getRequestURI().getPath().endsWith("final-losses")
                 ? ",\"lurl\":\"http://h/loss/" + id + "?reason=${AUCTION_LOSS}\""
                 : "";
