@@ -30,6 +30,12 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
     private volatile RaftStorageMetadata saved;
     private volatile @Nullable IOException failure;
     private volatile Duration lastVote = Duration.ZERO;
+    private volatile long votedNanos = System.nanoTime();
+
+    /** The last vote whose file's name is known to be durable. */
+    private volatile @Nullable RaftStorageMetadata named;
+
+    private final Object naming = new Object();
 
     private interface Write {
         void run() throws IOException;
@@ -75,24 +81,55 @@ public final class PromiseFiles implements Gate.Disk, RaftStorageMetadataFile {
             waits.begin(startNanos);
             try {
                 write(() -> folder.voteFile().write(next));
+                votedNanos = System.nanoTime();
+                lastVote = Duration.ofNanos(votedNanos - startNanos);
                 saved = next;
-                lastVote = Duration.ofNanos(System.nanoTime() - startNanos);
             } finally {
                 waits.end(System.nanoTime());
             }
         }
     }
 
-    /** How long a sync takes if both of the last vote's were so slow that votes may lapse, and otherwise zero. */
+    /**
+     * How long a sync of the log's folder takes. Until the last vote has had its own, its file's stands in: a candidate
+     * draws its round before that sync, and a round that is too short interrupts it.
+     */
+    public Duration lastSync() {
+        return saved.equals(named) ? folder.lastSync() : Comparators.max(lastVote, folder.lastSync());
+    }
+
+    /** How long a sync takes if both of the last vote's are so slow that votes may lapse, and otherwise zero. */
     public Duration slowSync() {
-        Duration shorter = Comparators.min(lastVote, folder.lastSync());
+        Duration shorter = Comparators.min(lastVote, lastSync());
         return shorter.compareTo(SLOW_SYNC) >= 0 ? shorter : Duration.ZERO;
+    }
+
+    /** Unlike {@link #slowSync}, this stays the same throughout a candidate's term. */
+    public boolean wasVoteSlow() {
+        return lastVote.compareTo(SLOW_SYNC) >= 0;
+    }
+
+    /** How long ago the last term or vote was saved. */
+    public Duration sinceVote() {
+        return Duration.ofNanos(System.nanoTime() - votedNanos);
+    }
+
+    /** Makes the last vote durable. That costs one sync, however many ask for it. */
+    public void syncVote() throws IOException {
+        synchronized (naming) {
+            if (!saved.equals(named)) {
+                syncLogNames();
+            }
+        }
+        requireSound();
     }
 
     /** Makes new log segments and the last vote durable. */
     public void syncLogNames() throws IOException {
         try {
+            RaftStorageMetadata covered = saved;
             folder.syncLogNames();
+            named = covered;
         } catch (ClosedByInterruptException e) {
             // The end of a round interrupts a candidate's threads. The next call syncs again.
             throw e;

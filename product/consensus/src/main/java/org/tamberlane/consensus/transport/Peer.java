@@ -93,8 +93,9 @@ final class Peer {
                 .withDeadlineAfter(callLimitMillis(), TimeUnit.MILLISECONDS);
     }
 
-    Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request) {
-        return send().requestVote(request);
+    /** @param round is added to the call's limit, as it grows with the time that the voter's disk needs */
+    Future<RequestVoteReplyProto> requestVote(RequestVoteRequestProto request, Duration round) {
+        return send(round).requestVote(request);
     }
 
     /** Never throws. If it did so at once, Ratis would never end the hand-over, and so refuse writes for good. */
@@ -108,7 +109,7 @@ final class Peer {
     }
 
     CompletableFuture<ReadIndexReplyProto> readIndex(ReadIndexRequestProto request) {
-        ListenableFuture<ReadIndexReplyProto> answer = send().readIndex(request);
+        ListenableFuture<ReadIndexReplyProto> answer = send(Duration.ZERO).readIndex(request);
         var done = new CompletableFuture<Void>();
         answer.addListener(() -> done.complete(null), Runnable::run);
         return done.thenApply(_ -> answer.resultNow());
@@ -169,8 +170,8 @@ final class Peer {
         return CALL_LIMIT.plus(strain.electionSlack()).toMillis();
     }
 
-    private RaftServerProtocolServiceFutureStub send() {
+    private RaftServerProtocolServiceFutureStub send(Duration extra) {
         return RaftServerProtocolServiceGrpc.newFutureStub(main)
-                .withDeadlineAfter(callLimitMillis(), TimeUnit.MILLISECONDS);
+                .withDeadlineAfter(callLimitMillis() + extra.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

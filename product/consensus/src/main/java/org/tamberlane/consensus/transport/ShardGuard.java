@@ -131,7 +131,7 @@ public final class ShardGuard {
                 folder, division.getRaftStorage().getMetadataFile().getMetadata(), disk, onFailure);
         files.installIn(division);
         new StretchedTimeouts(
-                        division.properties(), division.getInfo(), strain, isCutOff, folder::lastSync, files::slowSync)
+                        division.properties(), division.getInfo(), strain, isCutOff, files::lastSync, files::slowSync)
                 .installIn(division);
         this.rehearsal = new VoteRehearsal(division);
         this.elections = elections;
@@ -374,7 +374,7 @@ public final class ShardGuard {
             RequestVoteReplyProto reply = !request.getPreVote() && voteRequests.isBetweenStrangers(request)
                     ? elections.vote(request)
                     : server.requestVote(request);
-            files.syncLogNames();
+            files.syncVote();
             return reply;
         } finally {
             disk.end(System.nanoTime());
@@ -523,13 +523,11 @@ public final class ShardGuard {
             return refusal;
         }
         if (request.getPreVote()) {
-            boolean mayBeSlow = heardLeader
-                    && overdueSilence().toMillis() < division.properties().minRpcTimeoutMs();
-            return mayBeSlow
+            return isTooSoonToStand()
                     ? refusal
                     : voteRequests.await(voteRequests.ask(request, peer)).orElse(refusal);
         }
-        if (files.slowSync().isPositive()) {
+        if (files.wasVoteSlow()) {
             RequestVoteReplyProto uncounted = askOnceSynced(request, peer).orElse(refusal);
             if (!uncounted.getServerReply().getSuccess()) {
                 return uncounted;
@@ -544,6 +542,15 @@ public final class ShardGuard {
         return candidacy.mayCount(electionTerm, System.nanoTime()) ? reply : refusal;
     }
 
+    /** Ratis drew its time-out some time ago, perhaps before the replica knew itself or its disk to be slow. */
+    private boolean isTooSoonToStand() {
+        long shortestMillis = division.properties().minRpcTimeoutMs();
+        boolean leaderMayBeSlow = heardLeader && overdueSilence().toMillis() < shortestMillis;
+        boolean electionMayGoOn =
+                files.slowSync().isPositive() && files.sinceVote().toMillis() < shortestMillis;
+        return leaderMayBeSlow || electionMayGoOn;
+    }
+
     private Optional<RequestVoteReplyProto> askOnceSynced(RequestVoteRequestProto request, Peer peer)
             throws IOException {
         // A leader counts itself by the flush index, which is too high while a truncation waits.
@@ -552,7 +559,7 @@ public final class ShardGuard {
         }
         Future<RequestVoteReplyProto> answer = voteRequests.ask(request, peer);
         // Its own vote must be durable before any other counts, but the voters can sync theirs meanwhile.
-        files.syncLogNames();
+        files.syncVote();
         return voteRequests.await(answer);
     }
 

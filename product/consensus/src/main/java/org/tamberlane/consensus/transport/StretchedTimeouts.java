@@ -22,7 +22,7 @@ final class StretchedTimeouts implements DivisionProperties {
     /** Slower votes are rehearsed. */
     private static final long MOST_VOTE_MILLIS = 1_000;
 
-    /** The voter's two, one more as it is asked again, and one that it may first have to finish. */
+    /** The voter's two, one for a term that it may have learned just before, and one that it may first have to finish. */
     private static final int SYNCS_FOR_A_REHEARSED_VOTE = 4;
 
     private static final long MOST_REHEARSAL_MILLIS = 6_000;

@@ -34,7 +34,7 @@ final class VoteRequests {
         if (request.getPreVote()) {
             askedNanos = System.nanoTime();
         }
-        return peer.requestVote(request);
+        return peer.requestVote(request, Duration.ofMillis(division.properties().minRpcTimeoutMs()));
     }
 
     /**
