@@ -11,12 +11,12 @@ from statistics import median
 from packets import STEPS_PER_MILLISECOND
 from sampling import INTERVAL_SECONDS
 
-ROLES = ("bidder", "broker", "ledger")
+ROLES = ("bidder", "broker", "ledger", "profiles")
 SHED = ("no_bids_total{reason=overload}", "no_bids_total{reason=deadline}")
 ANSWERS = "request_seconds_bucket{le=+Inf}"
 COLUMNS = (
     "second  requests/s  missed%  shed%  bid%  p99 ms: median worst  inside p99 max  over 15 ms%"
-    "  wins/s  acked/s  failed/s  win p99  spool MB  cores: bidder broker ledger  steal"
+    "  wins/s  acked/s  failed/s  win p99  spool MB  cores: bidder broker ledger profiles  steal"
 )
 
 Sums = dict[str, float]
@@ -87,7 +87,7 @@ class Run:
         p99s = self.column("p99_ms", span) or [0]
         inside_p99, inside_max = self.inside_millis(span, (0.99, 1))
         answers, quick = (self.rate("bidder", f"request_seconds_bucket{{le={le}}}", span) for le in ("+Inf", 0.015))
-        bidder, broker, ledger = (self.rate(role, "cpu", span) for role in ROLES)
+        bidder, broker, ledger, profiles = (self.rate(role, "cpu", span) for role in ROLES)
         return (
             f"{span.start:6} {requests:11,.0f} {100 * missed:8.3f} {100 * shed:6.3f}"
             f" {100 * rate('requests_bid_on') / requests:5.1f} {median(p99s):15.1f} {max(p99s):5.0f}"
@@ -96,7 +96,7 @@ class Run:
             f" {self.rate('bidder', 'notices_total{kind=win,outcome=saved}', span):8,.0f} {rate('win_failures'):9,.0f}"
             f" {median(self.column('win_p99_ms', span) or [0]):8.0f}"
             f" {self.samples[span.stop, 'bidder']['spool_bytes'] / 1e6:9.0f}"
-            f" {bidder:14.1f} {broker:6.2f} {ledger:6.2f} {self.rate('machine', 'steal', span):6.1f}"
+            f" {bidder:14.1f} {broker:6.2f} {ledger:6.2f} {profiles:8.2f} {self.rate('machine', 'steal', span):6.1f}"
         )
 
     def print_timeline(self) -> None:
