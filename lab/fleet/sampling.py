@@ -17,7 +17,7 @@ from plan import Node
 INTERVAL_SECONDS = 10
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MACHINE_TIMES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-METRIC = re.compile(r"^tamberlane_(?:ledger|broker|bidder)_(\S+) (\S+)$", re.MULTILINE)
+METRIC = re.compile(r"^tamberlane_(?:ledger|broker|bidder|profiles)_(\S+) (\S+)$", re.MULTILINE)
 EXCHANGE_LABEL = re.compile(r'exchange="[^"]*",?')
 
 

@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+import tarfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -52,6 +53,10 @@ def prepare(plan: Plan, launcher: Path) -> None:
     if plan.https:
         fleet["bid_https"] = {"cert_file": "https.pem", "key_file": "https.key"}
         make_certificate(plan)
+    if profiles := plan.nodes("profiles"):
+        fleet["profiles"] = [{"name": n.name, "region": n.region, "host": n.host} for n in profiles]
+        fleet |= {"user_key_file": "secrets/user-key", "auction_log": {"dir": "data/auction-log"}}
+    plan.workload_file.write_text(json.dumps(plan.workload))
     plan.fleet_file.write_text(json.dumps(fleet, indent=1))
     subprocess.run([launcher, "config", "keygen", plan.fleet_file], check=True, stdout=subprocess.DEVNULL)
 
@@ -75,14 +80,15 @@ def up(machine: Machine) -> None:
         return
     # A ledger node's folder is named in the fleet file, relative to it.
     (plan.folder / "data").symlink_to(machine.data)
-    for node in machine.nodes("ledger") + machine.nodes("broker"):
+    servers = [node for node in machine.nodes() if node.role != "bidder"]
+    for node in servers:
         if node.role == "ledger":
             machine.run_tamberlane("init", "ledger", "init", "--config", str(plan.fleet_file), "--name", node.name)
         start(machine, node)
     if machine.host == plan.auditor:
         load_campaigns(machine)
         (machine.served / "loaded").touch()
-    for node in machine.nodes("ledger") + machine.nodes("broker"):
+    for node in servers:
         get_when_ready(f"http://127.0.0.1:{node.status_port}/readyz")
     if machine.nodes("bidder"):
         start_bidders(machine)
@@ -146,9 +152,14 @@ def load_campaigns(machine: Machine) -> None:
         headers = {"Authorization": f"Bearer {plan.secret('token')}", "Content-Type": "application/x-ndjson"}
         urllib.request.urlopen(urllib.request.Request(f"{plan.admin_urls()[0]}/v1/campaigns", lines.encode(), headers))
     # A run without requests loads the campaigns, and saves them for the audit.
-    options = ["--load", "--rate", "0", "--duration", "1ms", "--connections", "1", "--record", str(machine.served)]
+    saved = machine.data / "saved"
+    options = ["--load", "--rate", "0", "--duration", "1ms", "--connections", "1", "--record", str(saved)]
+    options += ["--all-features"] if plan.nodes("profiles") else []
     bidder = load.bidder_options(plan, plan.nodes("bidder")[:1])
     machine.run_tamberlane("load", "exchange", *options, *load.workload_options(plan), *bidder, *plan.admin_options())
+    with tarfile.open(machine.served / load.CAMPAIGNS_ARCHIVE, "w:gz", compresslevel=1) as archive:
+        for file in saved.glob("*.jsonl"):
+            archive.add(file, file.name)
 
 
 def sentinel(shard: int, shards: int) -> str:

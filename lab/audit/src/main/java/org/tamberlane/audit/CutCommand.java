@@ -20,13 +20,16 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cut",
         description =
-                "Cuts a campaign's budget to zero during a load test, and records the cut and its money's return for the audit.")
+                "Cuts a campaign's daily budget during a load test, and records the cut and its money's return for the audit.")
 public final class CutCommand implements Subcommand, Callable<Integer> {
     @Parameters(paramLabel = "CAMPAIGN")
     private String campaign;
 
     @Option(names = "--record", paramLabel = "PATH", required = true, description = "The record's folder.")
     private Path record;
+
+    @Option(names = "--to", paramLabel = "DOLLARS", description = "The new budget, in whole dollars. Default: 0")
+    private int dollars;
 
     @Option(names = "--at", paramLabel = "TIME", description = "Waits until then (RFC 3339, UTC).")
     private @Nullable Instant at;
@@ -50,7 +53,7 @@ public final class CutCommand implements Subcommand, Callable<Integer> {
             if (at != null) {
                 Thread.sleep(Duration.between(Instant.now(), at));
             }
-            witness.setBudget(campaign, 0);
+            witness.setBudget(campaign, dollars * 1_000_000_000L);
             Thread.sleep(watch);
             return 0;
         } catch (IOException failure) {

@@ -1,9 +1,7 @@
 package org.tamberlane.bench.scenario;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,7 @@ import org.tamberlane.bench.rig.Metrics;
 import org.tamberlane.cluster.ClusterSpec;
 import org.tamberlane.command.ClusterFile;
 import org.tamberlane.exchange.campaigns.Campaigns;
-import org.tamberlane.exchange.workload.Campaign;
+import org.tamberlane.exchange.campaigns.FeatureEdits;
 import org.tamberlane.exchange.workload.Features;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
@@ -46,19 +44,14 @@ enum Featured implements Scenario {
 
     @Override
     public Findings run(Bench bench) throws IOException, InterruptedException {
-        var features = new Features(new Workload(bench.workload()));
-        List<String> tables =
-                Features.MODELS.parallelStream().map(features::rows).toList();
-        for (int i = 0; i < tables.size(); i++) {
-            put(bench, features, Features.MODELS.get(i), tables.get(i));
-        }
-        bench.rig().admin().write("PATCH", "/v1/campaigns", patches(features));
+        var edits = new FeatureEdits(bench.rig().admin(), new Features(new Workload(bench.workload())));
+        bench.console().step("Storing models of %,d rows, and pricing every campaign", Features.MODEL_ROWS);
+        edits.apply(this == FULL);
         Files.delete(bench.rig().record().resolve("campaigns.jsonl"));
         new Campaigns(bench.rig().admin()).saveTo(bench.rig().record());
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-            Runnable swap = () -> put(bench, features, Features.MODELS.getFirst(), tables.getFirst());
             Future<?> swapping = this == MODEL_SWAPS
-                    ? timer.scheduleWithFixedDelay(swap, 0, SWAP_SECONDS, TimeUnit.SECONDS)
+                    ? timer.scheduleWithFixedDelay(swap(bench, edits), 0, SWAP_SECONDS, TimeUnit.SECONDS)
                     : new CompletableFuture<>();
             SteadyRun run = SteadyRun.play(bench);
             if (swapping.isDone()) {
@@ -74,19 +67,6 @@ enum Featured implements Scenario {
         }
     }
 
-    private String patches(Features features) {
-        List<Campaign> campaigns = features.workload().campaigns();
-        var lines = new StringBuilder();
-        for (int i = 0; i < campaigns.size(); i++) {
-            ObjectNode patch = features.pricing(i).put("id", campaigns.get(i).id());
-            if (this == FULL) {
-                patch.setAll(features.caps(i));
-            }
-            lines.append(patch).append('\n');
-        }
-        return lines.toString();
-    }
-
     private static double ofBidders(Bench bench, String metric) throws IOException {
         double sum = 0;
         for (ClusterFile.Node bidder : bench.rig().cluster().file().withRole("bidder")) {
@@ -95,19 +75,18 @@ enum Featured implements Scenario {
         return sum;
     }
 
-    private static void put(Bench bench, Features features, Features.Model model, String rows) {
-        long startNanos = System.nanoTime();
-        var body = HttpRequest.BodyPublishers.ofString(rows + features.rareKey(model, startNanos) + ",1\n");
-        String path = "/v1/models/" + model.name() + "?default=" + Features.DEFAULT_FACTOR;
-        try {
-            bench.rig()
-                    .admin()
-                    .sendAnywhere(HttpRequest.newBuilder().PUT(body), path)
-                    .close();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        double seconds = (System.nanoTime() - startNanos) / 1e9;
-        bench.console().step("Stored a model of %,d rows in %.1f s", Features.MODEL_ROWS, seconds);
+    private static Runnable swap(Bench bench, FeatureEdits edits) {
+        Features.Model model = Features.MODELS.getFirst();
+        String rows = edits.features().rows(model);
+        return () -> {
+            long startNanos = System.nanoTime();
+            try {
+                edits.put(model, rows);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            double seconds = (System.nanoTime() - startNanos) / 1e9;
+            bench.console().step("Stored a model of %,d rows in %.1f s", Features.MODEL_ROWS, seconds);
+        };
     }
 }

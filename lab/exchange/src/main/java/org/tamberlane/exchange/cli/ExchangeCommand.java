@@ -27,6 +27,7 @@ import org.tamberlane.command.Subcommand;
 import org.tamberlane.command.UserError;
 import org.tamberlane.exchange.campaigns.AdminClient;
 import org.tamberlane.exchange.campaigns.Campaigns;
+import org.tamberlane.exchange.campaigns.FeatureEdits;
 import org.tamberlane.exchange.openrtb.ExchangeRates;
 import org.tamberlane.exchange.play.Exchange;
 import org.tamberlane.exchange.play.Phase;
@@ -34,6 +35,7 @@ import org.tamberlane.exchange.play.Plan;
 import org.tamberlane.exchange.play.Target;
 import org.tamberlane.exchange.summary.Series;
 import org.tamberlane.exchange.summary.Tally;
+import org.tamberlane.exchange.workload.Features;
 import org.tamberlane.exchange.workload.Workload;
 import org.tamberlane.exchange.workload.WorkloadSpec;
 import picocli.CommandLine.Command;
@@ -79,6 +81,12 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
             negatable = true,
             description = "Whether to write the workload's campaigns first. Default: only if the cluster has none.")
     private @Nullable Boolean load;
+
+    @Option(
+            names = "--all-features",
+            description =
+                    "Gives the campaigns that it loads modifiers, models and caps, as `bench --scenario full` does.")
+    private boolean allFeatures;
 
     @Option(
             names = "--connections",
@@ -201,10 +209,14 @@ public final class ExchangeCommand implements Subcommand, Callable<Integer> {
     }
 
     private void prepareCampaigns(WorkloadSpec spec, PrintWriter out) throws IOException, InterruptedException {
-        var campaigns = new Campaigns(AdminClient.of(adminOptions));
+        AdminClient admin = AdminClient.of(adminOptions);
+        var campaigns = new Campaigns(admin);
         if (load == null ? campaigns.isEmpty() : load) {
             out.printf(Locale.ROOT, "Loading %,d campaigns%n", spec.campaigns());
             campaigns.load(new Workload(spec).campaigns(), spec);
+            if (allFeatures) {
+                new FeatureEdits(admin, new Features(new Workload(spec))).apply(true);
+            }
             Thread.sleep(CAMPAIGNS_SPREADING);
         }
         campaigns.saveTo(record);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
  * request by its stream and number alone, and an audit draws it again. Safe for use by many threads.
  */
 public record Workload(WorkloadSpec spec) {
+    private static final int BUSY_USERS = 4;
 
     /** Draws all campaigns anew; keep the list. */
     public List<Campaign> campaigns() {
@@ -36,8 +37,11 @@ public record Workload(WorkloadSpec spec) {
         if (spec.users() == 0) {
             return "";
         }
-        double place = new Dice(spec.seed(), Dice.Subject.USER, request.stream(), request.number()).fraction();
-        int user = (int) (place * place * spec.users());
+        var dice = new Dice(spec.seed(), Dice.Subject.USER, request.stream(), request.number());
+        double place = dice.fraction();
+        int user = dice.chance(spec.busyUserShare())
+                ? dice.below(Math.min(BUSY_USERS, spec.users()))
+                : (int) (place * place * spec.users());
         var id = new Dice(spec.seed(), Dice.Subject.USER_ID, 0, user);
         return spec.uuidUsers() ? new UUID(id.bits(), id.bits()).toString() : "user-" + user;
     }

@@ -27,6 +27,7 @@ import org.tamberlane.exchange.Json;
  * @param groupBudgetShare puts every campaign under an order and an advertiser, each with this share of its campaigns' daily budgets
  * @param users how many people the requests are for, or 0 for a new one each time
  * @param uuidUsers those people's ids are UUIDs
+ * @param busyUserShare of requests, which are for just four of those people
  * @param frequencyCap the impressions a day that each campaign allows a user, or 0 for any number
  * @param clickShare of wins, which are clicked and may convert. Above 0, each ad is loaded with a click address
  * @param feeShare of campaigns, which are loaded with a {@code fee_percent} and a {@code fee_cpm} of their own
@@ -51,6 +52,7 @@ public record WorkloadSpec(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double groupBudgetShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int users,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean uuidUsers,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) double busyUserShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int frequencyCap,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double clickShare,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) double feeShare,
@@ -63,6 +65,7 @@ public record WorkloadSpec(
         require(campaigns >= 1 && campaigns <= MAX_CAMPAIGNS, "campaigns must be from 1 to " + MAX_CAMPAIGNS);
         require(maxNoticeDelaySeconds >= 0, "max_notice_delay_seconds must not be negative");
         require(users >= 0 && users <= 1_000_000_000, "users must be from 0 to a billion");
+        require(busyUserShare >= 0 && busyUserShare <= 1, "busy_user_share must be from 0 to 1");
         require(frequencyCap >= 0 && frequencyCap <= 1_000, "frequency_cap must be from 0 to 1000");
         require(overdueSeconds >= 0, "overdue_seconds must not be negative");
         require(longWindowSeconds >= 0 && longWindowSeconds <= 86_400, "long_window_seconds must be from 0 to 86400");
@@ -94,7 +97,7 @@ public record WorkloadSpec(
     public static WorkloadSpec standard(long seed) {
         return new WorkloadSpec(
                 VERSION, seed, 40_000, false, 0.055, 0.25, 8, 0.02, 0.1, 0.15, 0, 0, false, 0, 0, 0, 0, false, 0, 0, 0,
-                null);
+                0, null);
     }
 
     /** Traffic as it comes to a real bidder: sessions, pages, crowds and rivals. */
