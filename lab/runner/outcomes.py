@@ -9,7 +9,9 @@ from .jobs import Job
 
 SHOWN_LINES = 60
 EXPLAINED_JOBS = 10
+SUMMARY_LINES = 18  # besides those for the other jobs and the totals
 SCRIPT_FAILURE = re.compile(r" FAILED in |VIOLATED|NOT EXERCISED|^  ! ", re.MULTILINE)
+OWN_FRAME = re.compile(r"\sat org\.tamberlane\.\S+\((\w+\.java:\d+)\)")
 
 
 @dataclass
@@ -17,6 +19,7 @@ class Outcome:
     passed: int = 0
     skips: list[str] = field(default_factory=list)  # their reasons
     failures: list[str] = field(default_factory=list)
+    lead_up: list[str] = field(default_factory=list)  # what a script printed before it failed
 
     @property
     def verdict(self) -> str:
@@ -33,7 +36,8 @@ def read_reports(job: Job) -> Outcome:
         for case in (case for report in reports for case in ElementTree.parse(report).iter("testcase")):
             marks = {child.tag: child for child in case}
             if (failure := marks.get("failure", marks.get("error"))) is not None:
-                result.failures.append(f"{case.get('name')}: {failure.get('message') or failure.get('type')}")
+                where = " ".join([case.get("name", ""), *OWN_FRAME.findall(failure.text or "")[:4]])
+                result.failures.append(f"{where}: {failure.get('message') or failure.get('type')}")
             elif (skip := marks.get("skipped")) is not None:
                 why = (skip.get("message") or skip.text or "").strip().partition("\n")[0]
                 result.skips.append(f"{case.get('name')}: {why}")
@@ -49,6 +53,7 @@ def outcome(job: Job, status: int, may_skip: list[str] | None) -> Outcome:
         lines = output.strip().splitlines() or ["it printed nothing"]
         why = [line for line in lines if SCRIPT_FAILURE.search(line)] or lines[-3:]
         result.failures.append(f"exit {status}: {' '.join(why)}")
+        result.lead_up = lines[: lines.index(why[0])]
     elif not job.classes:
         result.passed += 1
     if may_skip is not None:
@@ -64,13 +69,22 @@ def show_failure(job: Job) -> None:
     print(*(f"    {line[:400]}" for line in lines[first:][:SHOWN_LINES]), f"    The rest is in {job.log}.", sep="\n")
 
 
+def brief(text: str, most: int) -> str:
+    return " ".join(text.split())[:most]
+
+
 def summarize(outcomes: dict[str, Outcome]) -> None:
-    """In at most 15 lines, as some CI services keep only the end of the output."""
-    failed = {name: re.sub(r"\s+", " ", each.failures[0]) for name, each in outcomes.items() if each.failures}
-    for name, why in list(failed.items())[:EXPLAINED_JOBS]:
-        print(f"FAILED {name}: {why[:800]}")
-    if others := list(failed.items())[EXPLAINED_JOBS:]:
-        print("FAILED too:", "; ".join(f"{name} ({why[:80]})" for name, why in others))
+    """In at most 20 lines, as some CI services keep only the end of the output."""
+    failed = [(name, each) for name, each in outcomes.items() if each.failures]
+    explained, others = failed[:EXPLAINED_JOBS], failed[EXPLAINED_JOBS:]
+    for name, each in explained:
+        first, *further = each.failures
+        spare = SUMMARY_LINES // len(explained) - 1
+        print(f"FAILED {name}: {brief(first, 800)}")
+        for line in further[:spare] or each.lead_up[::-1][:spare][::-1]:
+            print(f"    {brief(line, 300)}")
+    if others:
+        print("FAILED too:", "; ".join(f"{name} ({brief(each.failures[0], 80)})" for name, each in others))
     total = Counter[str]()
     for each in outcomes.values():
         total.update(passed=each.passed, failed=len(each.failures), skipped=len(each.skips))

@@ -1,12 +1,14 @@
+import io
 import os
 import random
 import tempfile
 import unittest
 from itertools import combinations
+from contextlib import redirect_stdout
 from pathlib import Path
 
 from .jobs import LOGS, Job, TestClass
-from .outcomes import outcome
+from .outcomes import outcome, summarize
 from .schedule import Schedule
 from .times import Time, Times
 
@@ -68,6 +70,26 @@ class OutcomeTest(unittest.TestCase):
         job.log.write_text(output)
         Path("target/surefire-reports/TEST-T.xml").write_text(f'<suite><testcase name="a">{case}</testcase></suite>')
         return outcome(job, status, may_skip).verdict
+
+    def summary(self, outcomes):
+        with redirect_stdout(io.StringIO()) as printed:
+            summarize(outcomes)
+        return printed.getvalue().splitlines()
+
+    def test_the_summary_says_where_a_test_failed(self):
+        trace = "E\n\tat org.junit.A.b(A.java:1)\n\tat org.tamberlane.T.a(T.java:7)"
+        self.judge("http", 1, "", f'<failure message="no">{trace}</failure>')
+        failed = outcome(Job("http", (), classes=(TestClass(Path(), "T", frozenset()),)), 1, None)
+        self.assertEqual(self.summary({"http": failed})[0], "FAILED http: a T.java:7: no")
+
+    def test_the_summary_has_what_led_up_to_a_scripts_failure_and_stays_short(self):
+        job = Job("script", ())
+        job.log.write_text("".join(f"line {number}\n" for number in range(30)) + "script FAILED in 3 s: no\nThe logs")
+        for count in range(1, 15):
+            lines = self.summary({f"job{number}": outcome(job, 1, None) for number in range(count)})
+            self.assertEqual(lines[0], "FAILED job0: exit 1: script FAILED in 3 s: no")
+            self.assertEqual(lines.count("    line 29"), count if count < 10 else 0)
+            self.assertLessEqual(len(lines), 20)
 
     def test_a_skip_needs_an_allowed_reason(self):
         skip = '<skipped message="Assumption failed: only for HTTPS"/>'

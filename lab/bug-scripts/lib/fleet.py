@@ -18,7 +18,7 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from pathlib import Path
 
-from lib.check import command, eventually, in_parallel, require, stop_heeding_signals
+from lib.check import command, eventually, in_parallel, require, show_logs, stop_heeding_signals
 from lib.client import JSON, Client
 from lib.cluster import NDJSON, TRY_AGAIN, json_lines
 from lib.exchange import bids_in
@@ -282,6 +282,9 @@ def fleet_folder():
     fleet = Fleet(Path(tempfile.mkdtemp(prefix="tamberlane-ops-")).resolve())
     try:
         yield fleet
+    except Exception:
+        show_logs(fleet.dir.glob("*.log"))
+        raise
     finally:
         stop_heeding_signals()
         fleet.kill(*fleet.nodes)
