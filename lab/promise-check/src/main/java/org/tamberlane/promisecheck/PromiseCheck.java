@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.tamberlane.promisecheck.cluster.Cluster;
+import org.tamberlane.promisecheck.cluster.Diagnosis;
 import org.tamberlane.promisecheck.drive.Run;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.Scenario;
@@ -53,7 +54,7 @@ public final class PromiseCheck {
                     .map(name -> Scenario.valueOf(name.toUpperCase(Locale.ROOT)))
                     .toList();
             held = named.size() == 1
-                    ? judge(record(named.getFirst(), seed, shards, withFees))
+                    ? holds(named.getFirst(), seed, shards, withFees)
                     : runSideBySide(named.isEmpty() ? BY_DEFAULT : named, seed, shards, withFees);
         } else {
             System.err.println(
@@ -102,7 +103,7 @@ public final class PromiseCheck {
         return verdicts.stream().allMatch(Verdict::held);
     }
 
-    private static History record(Scenario scenario, long seed, int shards, boolean withFees)
+    private static boolean holds(Scenario scenario, long seed, int shards, boolean withFees)
             throws IOException, InterruptedException {
         Path runs = Files.createDirectories(Path.of("lab/promise-check/target/runs"));
         Path folder = Files.createTempDirectory(runs.toAbsolutePath(), seed + "-");
@@ -111,10 +112,15 @@ public final class PromiseCheck {
         var onExit = new Thread(() -> stop(cluster));
         Runtime.getRuntime().addShutdownHook(onExit);
         History history = Run.record(cluster, scenario, seed, shards, withFees);
+        List<String> warnings = Diagnosis.lastWarnings(cluster); // before those of the stop
         stop(cluster);
         Runtime.getRuntime().removeShutdownHook(onExit);
         JSON.writeValue(folder.resolve("history.json").toFile(), history);
-        return history;
+        boolean held = judge(history);
+        if (!held) {
+            warnings.forEach(line -> System.out.println("  ! " + line));
+        }
+        return held;
     }
 
     private static void stop(Cluster cluster) {

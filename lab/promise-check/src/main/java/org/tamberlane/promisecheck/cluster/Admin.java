@@ -76,6 +76,7 @@ public final class Admin {
                         body)
                 .getBytes(UTF_8);
         List<Attempt> attempts = new ArrayList<>();
+        String last = "";
         long giveUp = History.now() + 120 * History.SECOND;
         for (int turn = 0; History.now() < giveUp; turn++) {
             Node node = nodes.get(turn % nodes.size());
@@ -83,7 +84,9 @@ public final class Admin {
             try (var socket = new Socket(url.getHost(), url.getPort())) {
                 socket.getOutputStream().write(request);
                 attempts.add(await(node, socket));
+                last = node.name() + " " + outcome(attempts.getLast().status(), socket);
             } catch (IOException down) {
+                last = node.name() + " failed: " + down.getMessage();
                 Thread.sleep(20);
                 continue;
             }
@@ -92,11 +95,34 @@ public final class Admin {
                 return attempts;
             }
             if (status > 0 && status != 503) {
-                throw new Refused(method + " " + path, status);
+                throw new Refused(method + " " + path + ": " + last, status);
             }
             Thread.sleep(100);
         }
-        throw new IOException(method + " " + path + " was not acknowledged in 120 s");
+        throw new IOException(method + " " + path + " was not acknowledged in 120 s; at last " + last);
+    }
+
+    /** Reads the rest of a refusal, which the node sends with its status. */
+    private static String outcome(int status, Socket socket) {
+        if (status <= 0) {
+            return status == Attempt.DIED ? "closed the connection" : "was silent";
+        }
+        try {
+            socket.setSoTimeout(100);
+            String rest =
+                    status / 100 == 2 ? "" : new String(socket.getInputStream().readAllBytes(), UTF_8);
+            return "answered " + status + " " + reason(rest.substring(Math.max(0, rest.indexOf("\r\n\r\n"))));
+        } catch (IOException cutShort) {
+            return "answered " + status;
+        }
+    }
+
+    private static String reason(String body) {
+        try {
+            return JSON.readTree(body).path("detail").asText(body.strip());
+        } catch (IOException notJson) {
+            return body.strip();
+        }
     }
 
     /** Polls, so that a pause of this process can't make an answer look slow. */
@@ -212,7 +238,7 @@ public final class Admin {
         return shards(node).path(0).path("leader").asText();
     }
 
-    private JsonNode shards(Node node) throws IOException, InterruptedException {
+    JsonNode shards(Node node) throws IOException, InterruptedException {
         return read(node, "/v1/ledger/members").getFirst().path("shards");
     }
 
@@ -222,7 +248,8 @@ public final class Admin {
                 .timeout(Duration.ofSeconds(20));
         var response = http.send(request.build(), BodyHandlers.ofByteArray());
         if (response.statusCode() != 200) {
-            throw new IOException(node.name() + path + " got " + response.statusCode());
+            throw new IOException(node.name() + path + " got " + response.statusCode() + " "
+                    + reason(new String(response.body(), UTF_8)));
         }
         return JSON.readerFor(JsonNode.class)
                 .<JsonNode>readValues(response.body())
@@ -232,8 +259,8 @@ public final class Admin {
     private static final class Refused extends IOException {
         private final int status;
 
-        Refused(String call, int status) {
-            super(call + " got " + status);
+        Refused(String message, int status) {
+            super(message);
             this.status = status;
         }
     }

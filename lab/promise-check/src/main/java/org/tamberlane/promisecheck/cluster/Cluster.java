@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -14,7 +15,10 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.tamberlane.promisecheck.history.History;
 
@@ -146,7 +150,7 @@ public record Cluster(Path dir) {
     }
 
     static void awaitReady(Node node, long giveUp) throws IOException, InterruptedException {
-        while (!isReady(node)) {
+        while (whyNotReady(node).isPresent()) {
             if (History.now() > giveUp) {
                 throw new IOException(node.name() + " was not ready 90 s after the fault ended");
             }
@@ -182,11 +186,21 @@ public record Cluster(Path dir) {
                 .isPresent();
     }
 
-    private static boolean isReady(Node node) {
+    /** What a node that is not ready says of itself. */
+    static Optional<String> whyNotReady(Node node) {
         try {
-            return get(node, "/readyz").getResponseCode() == 200;
+            HttpURLConnection call = get(node, "/readyz");
+            if (call.getResponseCode() == 200) {
+                return Optional.empty();
+            }
+            try (InputStream body = Objects.requireNonNullElse(call.getErrorStream(), InputStream.nullInputStream())) {
+                return Optional.of(new String(body.readAllBytes(), UTF_8)
+                        .lines()
+                        .filter(line -> !line.endsWith(": ready"))
+                        .collect(Collectors.joining(", ")));
+            }
         } catch (IOException down) {
-            return false;
+            return Optional.of(down.toString());
         }
     }
 

@@ -39,8 +39,12 @@ record Faults(
                 Thread.sleep(9000);
             }
             System.out.printf("%6.1f s  %s%n", History.now() / 1e6, fault);
-            cause(fault, draw(fault));
-            cluster.awaitReady();
+            try {
+                cause(fault, draw(fault));
+                cluster.awaitReady();
+            } catch (IOException failure) {
+                throw new IOException("in " + fault + ", " + failure.getMessage(), failure);
+            }
             Thread.sleep(2000);
         }
     }

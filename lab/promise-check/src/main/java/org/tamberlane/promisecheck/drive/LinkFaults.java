@@ -53,7 +53,7 @@ record LinkFaults(Cluster cluster, Disruptions disrupt, Targets targets, RandomG
             case PAUSE_OF_UNKNOWN_CAMPAIGN ->
                 disrupt.breakLinks(
                         List.of("cut", leader.name(), followers.getFirst().name()), List.of(), List.of(), () -> {
-                            targets.cuts().createNew(List.of(leader));
+                            targets.cuts().createNew(targets.leaderAndAllBut(followers.getFirst()));
                             targets.cuts().pauseNew(followers);
                             targets.cuts().singly(followers);
                             Thread.sleep(3500);

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.tamberlane.promisecheck.cluster.Admin;
 import org.tamberlane.promisecheck.cluster.Cluster;
+import org.tamberlane.promisecheck.cluster.Diagnosis;
 import org.tamberlane.promisecheck.cluster.Node;
 import org.tamberlane.promisecheck.history.History;
 import org.tamberlane.promisecheck.history.History.WinLine;
@@ -33,6 +34,7 @@ public final class Run {
                 "--bidder-threads=2",
                 "--shards=" + shards);
         var admin = new Admin(cluster.adminToken());
+        var diagnosis = new Diagnosis(cluster, admin);
         List<Node> ledgers = cluster.nodes("ledger");
         var calendar = Calendar.begin(cluster, history);
         var campaigns = new Campaigns(random.split(), history, calendar.zone().getId(), withFees);
@@ -52,7 +54,8 @@ public final class Run {
         try {
             new Faults(cluster, admin, history, tasks, campaigns, notices, calendar, random.split()).causeAll();
         } catch (IOException failure) {
-            history.mishaps().add(failure.toString());
+            history.mishaps().add(failure.getMessage() + ". " + diagnosis.state());
+            cluster.command("heal"); // or the broken links would keep the books from being read
         }
         Thread.sleep(SETTLING_MILLIS);
         calendar.endCertainty(History.now());
@@ -73,8 +76,11 @@ public final class Run {
                     history.finalSpend().addAll(admin.spend(ledger, date));
                 }
             } catch (IOException failure) {
-                history.mishaps().add(ledger.name() + "'s books could not be read: " + failure);
+                history.mishaps().add(ledger.name() + "'s books could not be read: " + failure.getMessage());
             }
+        }
+        if (!history.mishaps().isEmpty()) {
+            history.mishaps().add("At the end: " + diagnosis.state());
         }
         return history;
     }

@@ -11,6 +11,15 @@ record Targets(List<Node> ledgers, Node leader, Node bidder, Node broker, Cuts c
         return only(ledgers, node -> !node.equals(leader));
     }
 
+    /**
+     * Where to send a file while the leader is cut off from this follower. The leader comes first, but can't be the only one:
+     * the follower may lead another shard, and a node that has lost any shard's leader refuses files.
+     */
+    List<Node> leaderAndAllBut(Node follower) {
+        return Stream.concat(Stream.of(leader), followers().stream().filter(node -> !node.equals(follower)))
+                .toList();
+    }
+
     /** A region with one ledger node, which is not the leader. */
     String minorRegion() {
         return only(followers(), node -> outside(node.region(), ledgers).size() == ledgers.size() - 1)
