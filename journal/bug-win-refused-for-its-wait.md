@@ -10,8 +10,8 @@
 
 **Tests.** `PastHorizonTest.aWinThatWaitedInMemoryIsJudgedByWhenItsBidderTookIt` failed first, with an open day and with a final one. `RefusedNoticesTest.aRefusalStopsCountingWhenTheSpoolBringsItsWin` had used the bug to get its first refusal, and now sends two late retries.
 
-`LateBillingTest` sent a win as soon as its money had lapsed, and expected 410. Under its horizon of 5 s, which is below the least that the books keep, that is up to 7 s before a taken win is too old. It now waits for that, and still sends the win once. A second reader, which was a model, judged that **not as strict**: the manual promised 410 past the horizon, and named neither the floor nor the slack, which had held only for spooled wins. The manual now states both. Whether to tighten the rule again, and a test of both sides of the limit, are still open.
+`LateBillingTest` sent a win as soon as its money had lapsed, and expected 410. Under its horizon of 5 s, which is below the least that the books keep, that is up to 7 s before a taken win is too old. It now waits for that, and still sends the win once. A second reader, which was a model, judged that **not as strict**: the manual promised 410 past the horizon, and named neither the floor nor the slack, which had held only for spooled wins. The manual now states both. `HorizonEdgeTest` now has both sides of that limit, to the millisecond.
 
-**A bug of the fix.** The promise check then saw a win get 204 at twice its horizon. Its bidder had been cut off for 37 s and took it just as the link healed, so the stamp was that old. A stamp now dates an unspooled win only if it is under 15 s old when the win is applied, which is twice the longest wait in memory. `PastHorizonTest.theStaleStampOfABidderThatWasCutOffMakesNoLateWinTimely` has the case. So the simulator again excuses the refusal of a first attempt, but only of one that is over 10 s old, and whose win is spooled. The rule's mutant rested on such an attempt, so it is gone, and needs a new scenario.
+**A bug of the fix.** The promise check then saw a win get 204 at twice its horizon. Its bidder had been cut off for 37 s and took it just as the link healed, so the stamp was that old. A stamp now dates an unspooled win only if it is under 15 s old when the win is applied, which is twice the longest wait in memory. `PastHorizonTest.theStaleStampOfABidderThatWasCutOffMakesNoLateWinTimely` has the case. So the simulator again excuses the refusal of a first attempt, but only of one that is over 10 s old, and whose win is spooled. The rule's mutant rested on such an attempt, so it went. That fix had [a bug of its own](bug-stale-stamp-refuses-timely-win.md), whose fix replaced this rule and brought the mutant back.
 
 **Cost.** The rule waits for format 10. A bidder's stamp lags by its link, so the horizon is later by that much, which was already so for spooled wins. No message grows.

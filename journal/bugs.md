@@ -593,6 +593,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-order-edit-stops-member](bug-order-edit-stops-member.md) | A new budget on an order stopped a member for good |
 | [bug-outage-drops-events](bug-outage-drops-events.md) | An outage dropped clicks, conversions, additions and some wins |
 | [bug-per-second-deal-overbid](bug-per-second-deal-overbid.md) | A deal that was priced by the second was bid above its agreed price |
+| [bug-promise-check-asks-one-node](bug-promise-check-asks-one-node.md) | The promise check sent a file only to a node that had to refuse it |
 | [bug-refused-removal-changes-a-shard](bug-refused-removal-changes-a-shard.md) | A refused `ledger remove` had already changed a shard |
 | [bug-refused-win-takes-groups-next-day](bug-refused-win-takes-groups-next-day.md) | With two shards, refused wins of a final day took an order's new day |
 | [bug-region-start-is-two-writes](bug-region-start-is-two-writes.md) | A region's start was two writes |
@@ -605,6 +606,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-slow-erasure-undone-by-rebuild](bug-slow-erasure-undone-by-rebuild.md) | A rebuild undid part of a slow erasure |
 | [bug-spend-crashes-on-old-month](bug-spend-crashes-on-old-month.md) | The command for invoices crashed on an old month |
 | [bug-stale-plan-undoes-confirmed-write](bug-stale-plan-undoes-confirmed-write.md) | A stale write got 200, and undid a confirmed one |
+| [bug-stale-stamp-refuses-timely-win](bug-stale-stamp-refuses-timely-win.md) | A timely win got 410 because its bidder had been cut off |
 | [bug-stalled-snapshot-rests-long](bug-stalled-snapshot-rests-long.md) | A stall during a snapshot put off the next for three times as long |
 | [bug-starved-thread-makes-garbage](bug-starved-thread-makes-garbage.md) | A starved request thread made garbage |
 | [bug-stop-on-small-disk-lifts-block](bug-stop-on-small-disk-lifts-block.md) | A stop on a nearly full disk dropped pixels and marked no audience |

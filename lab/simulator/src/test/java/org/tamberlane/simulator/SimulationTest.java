@@ -62,6 +62,7 @@ class SimulationTest {
         "SPOOLS, 100, BAD_SECTORS",
         "AWAY, 20, WINS_LEFT_IN_PAGES",
         "LOST_ARCHIVE, 6, WINS_PAST_HORIZON",
+        "HORIZON, 30, WINS_PAST_HORIZON",
         "MALFORMED, 100, FAULTS",
         "WRONG_DATE, 50, WINS",
         "SLOW_COMMITS, 50, BIDS",

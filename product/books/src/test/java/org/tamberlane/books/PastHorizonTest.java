@@ -82,6 +82,7 @@ class PastHorizonTest {
             story.wall("2027-01-05T00:00:01Z");
         }
         story.pass(TWO_HOURS / 2 + 10_000);
+        assertThat(story.spend("2027-01-04").isFinal()).isEqualTo(dayEnds);
         long horizonMillis = first.stampMillis() + TWO_HOURS / 2;
 
         Receipt timely =

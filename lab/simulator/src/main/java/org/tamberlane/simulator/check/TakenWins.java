@@ -37,6 +37,9 @@ final class TakenWins {
     /** After a bidder was last heard, its claims have no longer than its money would: this and the win window. */
     private static final long CLAIMABLE_MILLIS = ReturnChecks.LEASE_MILLIS + ReturnChecks.RETURN_MILLIS;
 
+    /** By then a bidder has spooled a win that had no receipt. */
+    private static final long GIVEN_UP_MILLIS = 10_000;
+
     /** A slow write that began before the disk was mended may take 4 s. */
     private static final int MOST_LOOKS_UNSAVED = 7;
 
@@ -236,15 +239,11 @@ final class TakenWins {
         return copy.sent.ageMillis() <= copy.sent.windowMillis;
     }
 
-    /** A first attempt that was held up for longer than its bidder waits. That has spooled the win, which comes again. */
-    boolean isSuperseded(Notice notice) {
-        long ledgerMillis = world.shards()
-                .get(notice.bid().shard())
-                .books()
-                .state()
-                .timeline()
-                .ledgerMillis();
-        return !notice.takenBy().forwarded() && ledgerMillis - notice.takenBy().takenStampMillis() > 10_000;
+    /** A first attempt that was held up for longer than its bidder waits. That still {@link #owed owes} the win. */
+    boolean isSuperseded(SentBid sent, Notice notice) {
+        return !notice.takenBy().forwarded()
+                && copiesOf(sent, notice).stream()
+                        .anyMatch(copy -> sent.ageMillis() - copy.ageMillis > GIVEN_UP_MILLIS);
     }
 
     /** However long a notice has waited, its age counts from when its bidder took it, if that had heard a stamp by then. */

@@ -65,7 +65,7 @@ final class WinChecks {
                 lost(sent);
             } else if (receipts.get(i) == Receipt.GONE) {
                 refused(sent, notice);
-                if (taken.isSuperseded(notice)) {
+                if (taken.isSuperseded(sent, notice)) {
                     sent.updateRisk();
                     continue;
                 }

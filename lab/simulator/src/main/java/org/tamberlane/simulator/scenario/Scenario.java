@@ -5,7 +5,8 @@ import java.util.function.Function;
 /** The kinds of run, each with its share of the seeds. */
 public enum Scenario {
     // A new scenario goes just after this one, and takes its share from it, so that the others keep their seeds.
-    FAULTS(540, FaultScript::new),
+    FAULTS(539, FaultScript::new),
+    HORIZON(1, HorizonScript::new),
     AWAY(2, AwayScript::new),
     MULTIPLIERS(1, setup -> new RatesScript(setup, true)),
     CLICKS(4, EventsScript::new),

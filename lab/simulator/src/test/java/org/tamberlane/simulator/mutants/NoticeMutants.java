@@ -157,6 +157,21 @@ final class NoticeMutants {
                                 new Edit(OUTCOMES, "return isDated &&", "return false &&"))
                         .under(Fault.CUT_PAST_HORIZON),
                 new Mutant(
+                                "so does one that has only waited on its way",
+                                new Edit(OUTCOMES, "timeline.format() >= Format.TAKEN_IN_TIME", "false"))
+                        .in(Scenario.HORIZON),
+                new Mutant(
+                                "though its bidder's stamp is stale",
+                                new Edit(
+                                        OUTCOMES,
+                                        "notice.takenStampMillis() > 0 &&",
+                                        "notice.takenStampMillis() > timeline.ledgerMillis() - 10_000 &&"))
+                        .in(Scenario.HORIZON),
+                new Mutant(
+                                "but no stale stamp makes a late win timely",
+                                new Edit(OUTCOMES, "timeline.ledgerMillis() - LONGEST_IN_MEMORY_MILLIS", "0"))
+                        .in(Scenario.HORIZON),
+                new Mutant(
                                 "past the horizon the archive tells repeats",
                                 new Edit("books/state/KnownWins", "hasBit || archive.hasWon(bid)", "hasBit"))
                         .under(Fault.CUT_PAST_HORIZON),

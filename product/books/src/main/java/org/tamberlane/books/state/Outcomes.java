@@ -18,8 +18,8 @@ import org.tamberlane.escrow.wire.WireWriter;
 
 /** Tells what each notice is: a loss, a first win, a further notice of one, or one to refuse. */
 final class Outcomes {
-    /** Twice the longest that a win waits before it is spooled. An older stamp is a cut-off bidder's, and dates nothing. */
-    private static final long FRESH_STAMP_MILLIS = 15_000;
+    /** A bidder spools a win after 7 s, so one that comes from memory was taken lately, however old its stamp is. */
+    private static final long LONGEST_IN_MEMORY_MILLIS = 10_000;
 
     final BidSet won = new BidSet();
     final BidSet lost = BidSet.ofRuns();
@@ -113,7 +113,10 @@ final class Outcomes {
             return Receipt.DEFERRED;
         }
         if (book == null || isRefused) {
-            refused.add(notice, book, book != null && wasTakenInTime(notice) && known.get(notice) != null);
+            refused.add(
+                    notice,
+                    book,
+                    book != null && wasTakenInTime(notice, notice.takenStampMillis()) && known.get(notice) != null);
             if (book != null) {
                 refusedBills.add(notice, book, day);
             }
@@ -249,14 +252,17 @@ final class Outcomes {
 
     /** Whether a bidder took the win before the horizon, as far as it knew, and has kept it since, on disk or in memory. */
     private boolean isOwedRecord(NoticeFields notice) {
-        boolean isFresh = notice.takenStampMillis() > 0
-                && timeline.stampMillis() - notice.takenStampMillis() <= FRESH_STAMP_MILLIS;
-        boolean isDated = notice.isForwarded() || (isFresh && timeline.format() >= Format.TAKEN_IN_TIME);
-        return isDated && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice);
+        boolean isDated =
+                notice.isForwarded() || (notice.takenStampMillis() > 0 && timeline.format() >= Format.TAKEN_IN_TIME);
+        long stampMillis = notice.isForwarded()
+                ? notice.takenStampMillis()
+                : Math.max(notice.takenStampMillis(), timeline.ledgerMillis() - LONGEST_IN_MEMORY_MILLIS);
+        return isDated && notice.kind() != Notice.Kind.FINAL_LOSS && wasTakenInTime(notice, stampMillis);
     }
 
-    private boolean wasTakenInTime(NoticeFields notice) {
-        long takenMillis = notice.takenStampMillis() - Terms.PERMIT_MILLIS;
+    /** Whether a win that was taken under this stamp came before its horizon. */
+    private boolean wasTakenInTime(NoticeFields notice, long takenStampMillis) {
+        long takenMillis = takenStampMillis - Terms.PERMIT_MILLIS;
         long ageMillis = timeline.restoreWait.agedUntilMillis(notice, takenMillis) - notice.stampMillis();
         long madeMillis = timeline.format() >= Format.LONG_BIDS_KEEP_WINDOW
                 ? Windows.permitStampMillis(notice.generation(), notice.stampMillis())
