@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.snapshots.DataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -16,6 +17,11 @@ import java.util.stream.Stream;
 /** Reads a bidder's rates off its Prometheus counters, so that no request is counted twice. */
 final class TrafficMeter implements Supplier<Traffic> {
     private static final String PREFIX = "tamberlane_bidder_";
+
+    /** The gauges, which would be most of a scrape's work, are left out. */
+    private static final Set<String> NAMES = Stream.of("requests", "bids", "no_bids", "notices", "request_seconds")
+            .map(PREFIX::concat)
+            .collect(Collectors.toUnmodifiableSet());
 
     private final PrometheusRegistry registry;
     private Traffic lastTotals = Traffic.NONE;
@@ -28,7 +34,7 @@ final class TrafficMeter implements Supplier<Traffic> {
     /** The rates since the last call. */
     @Override
     public Traffic get() {
-        Traffic totals = totals(registry.scrape(name -> name.startsWith(PREFIX)));
+        Traffic totals = totals(registry.scrape(NAMES::contains));
         long nowNanos = System.nanoTime();
         double seconds = Math.max(1, nowNanos - lastNanos) / 1e9;
         Traffic rates = totals.plus(lastTotals.map(count -> -count)).map(count -> Math.round(count / seconds));
