@@ -74,7 +74,8 @@ final class Bidder implements Service {
         campaigns = new CampaignIndexer(node.fleet().shards(), indexer::start);
         var meters = new Meters(node.metrics());
         auctionLog = startAuctionLog(node, campaigns, meters);
-        uplink = new Uplink(node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger);
+        uplink = new Uplink(
+                node.self(), node.fleet(), node.links(), campaigns::listenerFor, keys::hearLedger, warmUp::isOver);
         node.onReload(uplink::follow);
         keys.followPermits(uplink::hasPermit);
         kept = new KeeperThread(node.self().dataDir(), uplink.committers(), uplink::isSpoolFailing, settings, meters);

@@ -68,7 +68,7 @@ final class PlayedBidder implements Wallet.Listener {
         random = new SplittableRandom(self.name().hashCode());
         revisions = new long[workload.campaigns()];
         prices = new long[workload.campaigns()];
-        uplink = new Uplink(self, fleet, links, _ -> this, (_, _) -> {});
+        uplink = new Uplink(self, fleet, links, _ -> this, (_, _) -> {}, () -> true);
     }
 
     Uplink uplink() {

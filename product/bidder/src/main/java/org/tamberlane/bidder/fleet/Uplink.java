@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -53,6 +54,7 @@ public final class Uplink implements AutoCloseable {
     private boolean settled;
     private volatile boolean closed;
     private final ObjIntConsumer<LedgerTerms> keyCheck;
+    private final BooleanSupplier isWarm;
     private volatile boolean upToDate;
     private volatile boolean leasesReturned;
 
@@ -61,10 +63,12 @@ public final class Uplink implements AutoCloseable {
             FleetConfig fleet,
             Links links,
             IntFunction<Wallet.Listener> listenerByShard,
-            ObjIntConsumer<LedgerTerms> keyCheck)
+            ObjIntConsumer<LedgerTerms> keyCheck,
+            BooleanSupplier isWarm)
             throws IOException {
         control = links.thread();
         this.keyCheck = keyCheck;
+        this.isWarm = isWarm;
         this.self = self;
         this.links = links;
         order = new BrokerOrder(fleet.brokers(), self.name(), self.region());
@@ -212,7 +216,10 @@ public final class Uplink implements AutoCloseable {
             return;
         }
         try {
-            shards.forEach(shard -> shard.tick(System.nanoTime()));
+            for (BidderShard shard : shards) {
+                shard.wallet().setWarmingUp(!isWarm.getAsBoolean());
+                shard.tick(System.nanoTime());
+            }
             sources.tick(System.nanoTime());
             upToDate = shardsWithPermit() == wallets.size() && wallets.stream().allMatch(Wallet::isUpToDate);
             leasesReturned = wallets.stream().allMatch(Wallet::isClosed);

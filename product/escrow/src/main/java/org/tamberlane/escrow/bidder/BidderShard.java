@@ -27,7 +27,7 @@ public final class BidderShard {
     private final NoticeCommitter committer;
     private final Predicate<String> isConnected;
     private final NoticeRoute route;
-    private final long startedNanos;
+    private long unlinkedNanos;
     private boolean searching;
 
     /** {@code isConnected} tells whether the link to a broker is open. */
@@ -36,7 +36,7 @@ public final class BidderShard {
         this.committer = committer;
         this.isConnected = isConnected;
         this.route = new NoticeRoute(wallet, isConnected, nowNanos);
-        this.startedNanos = nowNanos;
+        this.unlinkedNanos = nowNanos;
     }
 
     public Wallet wallet() {
@@ -56,10 +56,18 @@ public final class BidderShard {
         committer.sendClaims(isConnected.test(stamping) ? stamping : broker, wallet.newestStampMillis(), nowNanos);
         wallet.setBidShare(committer.bidShare());
         wallet.setHasKeptWins(committer.hasKeptWins());
-        searching = searching || isConnected.test(wallet.broker()) || nowNanos - startedNanos >= BEST_BROKER_WAIT_NANOS;
+        searching = searching || hasAwaitedBestBroker(nowNanos);
         if (searching) {
             wallet.tick(nowNanos);
         }
+    }
+
+    /** The wait counts from the first link, since handshakes take a cold and starved process seconds. */
+    private boolean hasAwaitedBestBroker(long nowNanos) {
+        if (wallet.isWarmingUp() && wallet.brokers().stream().noneMatch(isConnected)) {
+            unlinkedNanos = nowNanos;
+        }
+        return isConnected.test(wallet.broker()) || nowNanos - unlinkedNanos >= BEST_BROKER_WAIT_NANOS;
     }
 
     /** A notice that is shed comes back at once, so only so many are tried. */

@@ -21,6 +21,9 @@ final class BrokerSearch {
 
     private static final int MOST_DOUBLINGS = 3;
 
+    /** As many as fit into {@link #RETURN_NANOS}, unless the bidder is starved. */
+    private static final int FIRST_ASKS_OF_BEST = 6;
+
     private List<String> brokers;
     private long askedNanos;
     private long onlyBestUntilNanos;
@@ -29,7 +32,9 @@ final class BrokerSearch {
     private boolean asked;
     private int turn;
     private int urgentAsks;
+    private int firstAsksLeft = FIRST_ASKS_OF_BEST;
     private boolean urgent;
+    private boolean warmingUp;
 
     BrokerSearch(List<String> brokersBestFirst, long nowNanos) {
         this.brokers = List.copyOf(brokersBestFirst);
@@ -45,7 +50,15 @@ final class BrokerSearch {
      */
     int patience(long nowNanos) {
         int doublings = Math.clamp((leasesForgottenNanos - nowNanos) / LEASE_MEMORY_NANOS - 1, 0, MOST_DOUBLINGS);
-        return Math.max(isStarting(nowNanos) ? STARTING_PATIENCE : 1, 1 << doublings);
+        return Math.max(warmingUp || isStarting(nowNanos) ? STARTING_PATIENCE : 1, 1 << doublings);
+    }
+
+    boolean isWarmingUp() {
+        return warmingUp;
+    }
+
+    void setWarmingUp(boolean isWarmingUp) {
+        warmingUp = isWarmingUp;
     }
 
     boolean isStarting(long nowNanos) {
@@ -86,7 +99,8 @@ final class BrokerSearch {
         if (brokers.get(turn % candidates).equals(current)) {
             turn++;
         }
-        turn = nowNanos - onlyBestUntilNanos < 0 ? 0 : turn % candidates;
+        boolean isFirstAsk = warmingUp && current == null && firstAsksLeft-- > 0;
+        turn = isFirstAsk || nowNanos - onlyBestUntilNanos < 0 ? 0 : turn % candidates;
         String broker = brokers.get(turn++);
         if (broker.equals(current)) {
             return null;
@@ -102,6 +116,7 @@ final class BrokerSearch {
      */
     void onEnded(String broker, long nowNanos) {
         if (broker.equals(best())) {
+            firstAsksLeft = FIRST_ASKS_OF_BEST;
             onlyBestUntilNanos = nowNanos + RETURN_NANOS;
         }
     }

@@ -14,6 +14,17 @@ class BrokerSearchTest {
         assertThat(askedIn200Millis(true)).containsExactly("b at 0", "c at 20", "d at 40", "b at 120");
     }
 
+    @Test
+    void aStarvedBidderThatWarmsUpAsksItsBestBrokerSixTimesFirst() {
+        var search = new BrokerSearch(List.of("a", "b", "c"), 0);
+        search.setWarmingUp(true);
+        List<String> asked = new ArrayList<>();
+        for (long seconds = 0; seconds < 8; seconds++) {
+            asked.add(search.next(null, true, false, 1_000 * seconds * Terms.NANOS_PER_MILLI));
+        }
+        assertThat(asked).containsExactly("a", "a", "a", "a", "a", "a", "b", "c");
+    }
+
     private static List<String> askedIn200Millis(boolean isLate) {
         var search = new BrokerSearch(List.of("a", "b", "c", "d"), 0);
         assertThat(search.next("a", false, false, 0)).isNull();
