@@ -3,10 +3,8 @@ package org.tamberlane.http.load;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides what becomes of one thread's queued requests. A turn serves its quota and refuses the rest. Refusals may take under
- * three fifths of any second, and when they have, the rest is withheld for a while. See journal/overload-slope.md.
- *
- * <p>A quota depends only on its turn's queue, so a load that can be served in full is, whatever came before it.
+ * Decides what becomes of one thread's queued requests. A turn serves its quota and refuses the rest. If refusals starve it for
+ * most of a second, the rest is withheld for a while. See journal/overload-slope.md and journal/overload-in-time.md.
  */
 public final class Shedding {
     public enum Verdict {
@@ -20,8 +18,17 @@ public final class Shedding {
     /** A turn's whole quota. Each queued request beyond it takes one off, which keeps a lasting queue near this length. */
     private static final int TURN_REQUESTS = 256;
 
+    /** The same in a lasting excess. So few sockets stay in the processor's caches, which makes refusals cheaper. */
+    private static final int SHORT_TURN_REQUESTS = 64;
+
+    /** A client that waits for its answers keeps a short queue full too, so only a long one renews the short quota. */
+    private static final long SHORT_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     /** Spare time is saved, and lets later turns serve past their quota. That works off a pause or a swell. */
-    private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
+
+    /** Shedding spends saved time so much faster, and so spends all once it has cost as much as clearing the queue would. */
+    private static final int SHEDDING_SPENDS = 20;
 
     /** A request with a lesser chance of a bid loses its quota sooner, by up to this factor. */
     private static final double MOST_HASTE = 8;
@@ -29,7 +36,11 @@ public final class Shedding {
     /** The best chance is forgotten by so much with each request. */
     private static final double FORGETTING = 1.0 / 4096;
 
-    private static final long MOST_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(564);
+    /** A turn is starved if shedding takes more of it than this. */
+    private static final double MOST_SHEDDING_SHARE = 0.8;
+
+    /** Of any second, for shedding in starved turns. */
+    private static final long MOST_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(530);
 
     /** No refusal takes so long, and a pause must not pass for one. */
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -38,7 +49,7 @@ public final class Shedding {
     private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** So much of a hold counts as refusing. That leaves little for the next try, which is wasted if it fails. */
-    private static final double HOLD_COUNTS = 0.54;
+    private static final double HOLD_COUNTS = 0.506;
 
     /** Each withheld no-bid that is sent brings a request, so a turn sends few. */
     private static final int MOST_RELEASED = 32;
@@ -46,11 +57,13 @@ public final class Shedding {
     private final LastSecond refusing;
     private long savedNanos = MOST_SAVED_NANOS;
     private long holdUntilNanos;
+    private long shortUntilNanos;
     private double bestChance = Double.MIN_NORMAL;
 
     // Of this turn, which begins where the last ended.
     private long startNanos;
     private int queued;
+    private int wholeQuota = TURN_REQUESTS;
     private int served;
     private long quotaEndNanos;
     private long sheddingNanos;
@@ -60,13 +73,25 @@ public final class Shedding {
     private boolean holds;
 
     public Shedding(long nowNanos) {
-        startNanos = nowNanos;
+        startNanos = shortUntilNanos = nowNanos;
         refusing = new LastSecond(nowNanos);
     }
 
     /** The turn has found so many sockets with something to read. */
     public void startTurn(int ready) {
+        if (ready > TURN_REQUESTS && savedNanos == 0) {
+            shortUntilNanos = startNanos + SHORT_FOR_NANOS;
+        }
+        boolean isShort = !holds && startNanos - shortUntilNanos < 0 && mayYield(ready);
+        wholeQuota = isShort ? SHORT_TURN_REQUESTS : TURN_REQUESTS;
         queued = ready;
+    }
+
+    /** Whether the queue is short, is falling, or has just got long. One that stands is of clients that wait for their answers. */
+    private boolean mayYield(int ready) {
+        return ready <= 3 * SHORT_TURN_REQUESTS
+                || ready < queued - queued / 16
+                || (ready > TURN_REQUESTS && queued <= TURN_REQUESTS);
     }
 
     /**
@@ -78,7 +103,7 @@ public final class Shedding {
         sheddingNanos += lastWasShed ? Math.min(nowNanos - judgedNanos, PAUSE_NANOS) : 0;
         judgedNanos = nowNanos;
         bestChance = Math.max(Math.max(chance, Double.MIN_NORMAL), bestChance * (1 - FORGETTING));
-        if (!isPastQuota && served >= TURN_REQUESTS - excess()) {
+        if (!isPastQuota && served >= wholeQuota - excess()) {
             isPastQuota = true;
             quotaEndNanos = nowNanos;
         }
@@ -102,25 +127,26 @@ public final class Shedding {
     /** If it {@code withholds} no more no-bids, any hold is over. */
     public void endTurn(long nowNanos, boolean withholds) {
         long turnNanos = nowNanos - startNanos;
-        long spareNanos = isPastQuota ? quotaEndNanos - nowNanos : (turnNanos - sheddingNanos) * room() / TURN_REQUESTS;
-        savedNanos = Math.clamp(savedNanos + spareNanos, 0, MOST_SAVED_NANOS);
-        refusing.add(holds ? (long) (HOLD_COUNTS * turnNanos) : sheddingNanos, nowNanos);
+        long spareNanos = isPastQuota ? quotaEndNanos - nowNanos : (turnNanos - sheddingNanos) * room() / wholeQuota;
+        savedNanos = Math.clamp(savedNanos + spareNanos - SHEDDING_SPENDS * sheddingNanos, 0, MOST_SAVED_NANOS);
+        long starvedNanos = sheddingNanos > MOST_SHEDDING_SHARE * turnNanos ? sheddingNanos : 0;
+        refusing.add(holds ? (long) (HOLD_COUNTS * turnNanos) : starvedNanos, nowNanos);
         holds &= withholds && nowNanos - holdUntilNanos < 0;
         startNanos = nowNanos;
-        sheddingNanos = queued = served = 0;
+        sheddingNanos = served = 0;
         lastWasShed = isPastQuota = false;
     }
 
     /** Withholding shortens the queue by itself. */
     private int excess() {
-        return holds ? 0 : Math.max(0, queued - TURN_REQUESTS);
+        return holds ? 0 : Math.max(0, queued - wholeQuota);
     }
 
     private boolean yieldsToBetter(double chance) {
-        return savedNanos == 0 && served >= TURN_REQUESTS - excess() * Math.min(MOST_HASTE, bestChance / chance);
+        return savedNanos == 0 && served >= wholeQuota - excess() * Math.min(MOST_HASTE, bestChance / chance);
     }
 
     private int room() {
-        return Math.max(0, TURN_REQUESTS - queued);
+        return Math.max(0, wholeQuota - queued);
     }
 }
