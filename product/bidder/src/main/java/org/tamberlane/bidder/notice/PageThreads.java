@@ -2,8 +2,10 @@ package org.tamberlane.bidder.notice;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.node.Node;
 
 /**
@@ -15,8 +17,13 @@ import org.tamberlane.node.Node;
 final class PageThreads {
     private static final long LAST_WRITES_MILLIS = 100;
 
+    private record Later(long dueNanos, Runnable task) {}
+
     private final Runnable write;
     private final Queue<Runnable> syncs = new ConcurrentLinkedQueue<>();
+    /** It takes no lock, whose wait could use up an unpark too. */
+    private final Queue<Later> later = new ConcurrentLinkedQueue<>();
+
     private final Thread first = Node.vitalThread("recent-sync").unstarted(this::keepWritingAndSyncing);
     private final Thread standIn = Node.vitalThread("recent-write").unstarted(this::keepStandingIn);
     private final AtomicBoolean writing = new AtomicBoolean();
@@ -40,9 +47,21 @@ final class PageThreads {
     void sync(Runnable task) {
         if (!closed) {
             syncs.add(task);
-            if (!Thread.currentThread().equals(first)) {
-                LockSupport.unpark(first);
-            }
+            wakeFirst();
+        }
+    }
+
+    /** The first thread keeps the time itself, since a timer's thread would have to wake too. These keep their order, so give all the same wait. */
+    void syncAfter(long millis, Runnable task) {
+        if (!closed) {
+            later.add(new Later(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis), task));
+            wakeFirst();
+        }
+    }
+
+    private void wakeFirst() {
+        if (!Thread.currentThread().equals(first)) {
+            LockSupport.unpark(first);
         }
     }
 
@@ -52,22 +71,30 @@ final class PageThreads {
     }
 
     private void keepStandingIn() {
-        while (tryWrite() || await()) {}
+        while (tryWrite() || await(null)) {}
     }
 
     private boolean writeAndSync() {
-        if (syncs.isEmpty()) {
-            return tryWrite() || await();
+        if (!hasSyncs()) {
+            return tryWrite() || await(later.peek());
         }
         syncing = true;
         if (writeIsDue) {
             LockSupport.unpark(standIn);
         }
-        for (Runnable task; (task = syncs.poll()) != null; ) {
-            task.run();
+        while (hasSyncs()) {
+            syncs.remove().run();
         }
         syncing = false;
         return true;
+    }
+
+    /** Queues those that have fallen due. */
+    private boolean hasSyncs() {
+        for (Later next; (next = later.peek()) != null && System.nanoTime() - next.dueNanos >= 0; ) {
+            syncs.add(later.remove().task);
+        }
+        return !syncs.isEmpty();
     }
 
     /** False if none is due, or if the other thread is writing, which will look again afterwards. */
@@ -82,11 +109,15 @@ final class PageThreads {
     }
 
     /** False once it is closed, and no write is left that this thread could make. */
-    private boolean await() {
+    private boolean await(@Nullable Later next) {
         if (closed) {
             return writeIsDue && !writing.get();
         }
-        LockSupport.park(this);
+        if (next == null) {
+            LockSupport.park(this);
+        } else {
+            LockSupport.parkNanos(this, next.dueNanos - System.nanoTime());
+        }
         return true;
     }
 

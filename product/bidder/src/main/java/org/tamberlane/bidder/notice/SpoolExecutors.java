@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +28,7 @@ public final class SpoolExecutors implements SpoolThreads {
 
     private SpoolExecutors(Executor control) {
         this.control = control;
-        for (Job job : Job.values()) {
+        for (Job job : EnumSet.complementOf(EnumSet.of(Job.SYNC_PAGES))) {
             String name = "spool-" + job.name().toLowerCase(Locale.ROOT).replace('_', '-');
             var thread = new ScheduledThreadPoolExecutor(
                     1, Node.vitalThread(name).factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -51,7 +52,7 @@ public final class SpoolExecutors implements SpoolThreads {
         if (job != Job.SYNC_PAGES) {
             schedule(job, afterMillis, task);
         } else if (afterMillis > 0) {
-            schedule(job, afterMillis, () -> run(job, 0, task));
+            Objects.requireNonNull(pages).syncAfter(afterMillis, task);
         } else {
             Objects.requireNonNull(pages).sync(task);
         }

@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +45,28 @@ class PageThreadsTest {
 
         disk.release(2);
         assertThat(syncers.take()).isSameAs(stalled);
+    }
+
+    @Test
+    void aLaterSyncWaitsForItsTimeAndNeedsNoWinToWakeIt() throws InterruptedException {
+        var waitedMillis = new LinkedBlockingQueue<Long>();
+        long startNanos = System.nanoTime();
+        threads.syncAfter(20, () -> waitedMillis.add((System.nanoTime() - startNanos) / 1_000_000));
+
+        assertThat(waitedMillis.take()).isGreaterThanOrEqualTo(20);
+    }
+
+    @Test
+    void aLaterSyncGetsItsTurnAmongSyncsThatNeverEnd() throws InterruptedException {
+        var done = new Semaphore(0);
+        syncAgainAndAgain();
+        threads.syncAfter(20, done::release);
+
+        assertThat(done.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    private void syncAgainAndAgain() {
+        threads.sync(this::syncAgainAndAgain);
     }
 
     @Test
