@@ -18,7 +18,7 @@ public final class Shedding {
     /** A turn's whole quota. Each queued request beyond it takes one off, which keeps a lasting queue near this length. */
     private static final int TURN_REQUESTS = 256;
 
-    /** The same in a lasting excess. So few sockets stay in the processor's caches, which makes refusals cheaper. */
+    /** The same in a heavy excess. So few sockets stay in the processor's caches, which makes refusals cheaper. */
     private static final int SHORT_TURN_REQUESTS = 64;
 
     /** A client that waits for its answers keeps a short queue full too, so only a long one renews the short quota. */
@@ -27,8 +27,8 @@ public final class Shedding {
     /** Spare time is saved, and lets later turns serve past their quota. That works off a pause or a swell. */
     private static final long MOST_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(2_000);
 
-    /** Shedding spends saved time so much faster, and so spends all once it has cost as much as clearing the queue would. */
-    private static final int SHEDDING_SPENDS = 20;
+    /** An excess is heavy while shedding has taken more than this of the last second. No long queue can work that off. */
+    private static final long HEAVY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** A request with a lesser chance of a bid loses its quota sooner, by up to this factor. */
     private static final double MOST_HASTE = 8;
@@ -54,6 +54,7 @@ public final class Shedding {
     /** Each withheld no-bid that is sent brings a request, so a turn sends few. */
     private static final int MOST_RELEASED = 32;
 
+    private final LastSecond shed;
     private final LastSecond refusing;
     private long savedNanos = MOST_SAVED_NANOS;
     private long holdUntilNanos;
@@ -74,12 +75,14 @@ public final class Shedding {
 
     public Shedding(long nowNanos) {
         startNanos = shortUntilNanos = nowNanos;
+        shed = new LastSecond(nowNanos);
         refusing = new LastSecond(nowNanos);
     }
 
     /** The turn has found so many sockets with something to read. */
     public void startTurn(int ready) {
-        if (ready > TURN_REQUESTS && savedNanos == 0) {
+        if (ready > TURN_REQUESTS && shed.nanos() > HEAVY_NANOS) {
+            savedNanos = 0;
             shortUntilNanos = startNanos + SHORT_FOR_NANOS;
         }
         boolean isShort = !holds && startNanos - shortUntilNanos < 0 && mayYield(ready);
@@ -128,7 +131,8 @@ public final class Shedding {
     public void endTurn(long nowNanos, boolean withholds) {
         long turnNanos = nowNanos - startNanos;
         long spareNanos = isPastQuota ? quotaEndNanos - nowNanos : (turnNanos - sheddingNanos) * room() / wholeQuota;
-        savedNanos = Math.clamp(savedNanos + spareNanos - SHEDDING_SPENDS * sheddingNanos, 0, MOST_SAVED_NANOS);
+        savedNanos = Math.clamp(savedNanos + spareNanos, 0, MOST_SAVED_NANOS);
+        shed.add(holds ? turnNanos : sheddingNanos, nowNanos);
         long starvedNanos = sheddingNanos > MOST_SHEDDING_SHARE * turnNanos ? sheddingNanos : 0;
         refusing.add(holds ? (long) (HOLD_COUNTS * turnNanos) : starvedNanos, nowNanos);
         holds &= withholds && nowNanos - holdUntilNanos < 0;

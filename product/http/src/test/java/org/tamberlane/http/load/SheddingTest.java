@@ -81,11 +81,19 @@ class SheddingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {1.3, 1.6, 2})
-    void aLastingExcessHasAShortQueueForMostRequests(double load) {
+    @ValueSource(doubles = {1.4, 1.6, 2})
+    void aHeavyExcessHasAShortQueueForMostRequests(double load) {
         run(load, 1_000);
         run(load, 5_000);
         assertThat(inLongQueues).isLessThan((served + shed) / 5);
+    }
+
+    /** Other threads take the processor for milliseconds, and a short quota would refuse all that came meanwhile. */
+    @Test
+    void aMildExcessKeepsItsLongerQueue() {
+        run(1.1, 3_000);
+        run(1.1, 5_000);
+        assertThat(inLongQueues).isEqualTo(served + shed);
     }
 
     /** Refusing blindly would leave a bid for 0.225 of those served. */
