@@ -89,6 +89,7 @@ def plan(quick: bool, everything: bool) -> list[Job]:
         for module in sorted({each.module for each in classes if each.is_quick})
     ]
     jobs.append(Job("runner", (sys.executable, "-B", "-m", "unittest", "lab.runner.test_runner"), 1, is_timed=False))
+    jobs.append(Job("fleet", (sys.executable, "-B", "-m", "unittest", "discover", "lab/fleet"), 1, is_timed=False))
     if quick:  # these time little, so all of them can share
         return [replace(job, is_timed=False) for job in jobs]
     jobs += [maven_job(each.name.removeprefix("org.tamberlane."), [each]) for each in classes if not each.is_quick]

@@ -24,6 +24,7 @@ public final class Exchange {
     private static final String BEARER = "bearer ";
     private static final long NEEDED_NANOS = 50_000_000;
     private static final long STALL_MARGIN_NANOS = 20_000_000;
+    private static final int LEAST_MARGIN_PARTS = 10;
 
     private final ExchangeSettings auction;
     private final long allowanceNanos;
@@ -110,12 +111,13 @@ public final class Exchange {
     }
 
     /**
-     * The time from a request's arrival to the last moment at which its bid is sent. It stops short of the deadline where
-     * there is time to spare, since no check can stop a send in which the processor stalls.
+     * The time from a request's arrival to the last moment at which its bid is sent. It always stops short of the
+     * deadline, since a send takes time, and further where there is time to spare, since the processor may stall in it.
      */
     public long biddingTimeNanos(int tmaxMillis) {
         long limitNanos = tmaxMillis * 1_000_000L - allowanceNanos;
-        return limitNanos - Math.clamp(limitNanos - NEEDED_NANOS, 0, STALL_MARGIN_NANOS);
+        long spareNanos = Math.max(limitNanos / LEAST_MARGIN_PARTS, limitNanos - NEEDED_NANOS);
+        return limitNanos - Math.min(spareNanos, STALL_MARGIN_NANOS);
     }
 
     /**

@@ -288,11 +288,14 @@ class RouterTest {
     }
 
     @Test
-    void stopsShortOfTheDeadlineOnlyWhereThereIsTimeToSpare() {
+    void stopsShortOfEveryDeadlineAndFurtherWhereThereIsTimeToSpare() {
         Exchange exchange = settings("key").exchangesByName().get("x");
-        assertThat(exchange.biddingTimeNanos(20)).isEqualTo(10 * MILLIS);
+        assertThat(exchange.biddingTimeNanos(5)).isNegative();
+        assertThat(exchange.biddingTimeNanos(20)).isEqualTo(9 * MILLIS);
+        assertThat(exchange.biddingTimeNanos(60)).isEqualTo(45 * MILLIS);
         assertThat(exchange.biddingTimeNanos(70)).isEqualTo(50 * MILLIS);
         assertThat(exchange.biddingTimeNanos(120)).isEqualTo(90 * MILLIS);
+        assertThat(exchange.biddingTimeNanos(1000)).isEqualTo(970 * MILLIS);
     }
 
     @Test
