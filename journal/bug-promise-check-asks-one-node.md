@@ -21,3 +21,5 @@ A run that breaks off now names its fault, the last answer and its reason, each 
 **Not built.** A node could pass a file on to one that reaches every leader. That is a feature, and callers are told to try another node.
 
 **Cost.** None to the product.
+
+**The margins.** We then read what each scenario has to spare. `crashes` said that held money had −105%, because its note timed the money of long billing windows against the ordinary limit. The check itself was right, and the note now gives each its own: 45.0 s of 50, and 102.6 s of 110. `spools` had 44.1 s of 50. We left those as they are. The 45 s are no slowness, but the [deadline](waiting-for-lost-bidders.md#what-promise-4-does-not-allow) until which money waits for a missing bidder, and a shorter one would write off more timely wins.

@@ -85,31 +85,38 @@ final class ReturnChecks {
     private static Verdict released(Evidence evidence, Verdict verdict, Predicate<Spend> judged) {
         long worst = 0;
         long worstOnTheClock = 0;
+        long worstOfLong = 0;
         for (Cut cut : evidence.history.cuts()) {
             if (cut.budget() > 0) {
                 continue;
             }
             long arrived = evidence.arrival(cut.attempts());
             long due = DUE + longerWindow(evidence, cut.campaign());
+            boolean billsLate = cut.campaign().startsWith(History.MIXED_WINDOWS);
             for (Spend read :
                     evidence.reads(cut.campaign()).stream().filter(judged).toList()) {
                 long waited = evidence.timeWithLedger(arrived, read.asked());
                 if (waited > due) {
-                    boolean mayWait =
-                            cut.campaign().startsWith(History.MIXED_WINDOWS) && waited <= due + History.BILLING_WINDOW;
+                    boolean mayWait = billsLate && waited <= due + History.BILLING_WINDOW;
                     verdict.expect(
                             read.held() == (mayWait ? read.heldLong() : 0),
                             () -> read + ", " + waited / 1000 + " ms after " + cut);
                 }
-                if (read.held() > 0) {
+                long heldLong = billsLate ? read.heldLong() : 0;
+                worstOfLong = Math.max(worstOfLong, heldLong > 0 ? waited : 0);
+                if (read.held() > heldLong) {
                     worst = Math.max(worst, waited);
                     worstOnTheClock = Math.max(worstOnTheClock, read.asked() - arrived);
                 }
             }
         }
-        return verdict.note("last seen held after %.1f s of the %d allowed, or %.1f s with ledger outages"
+        verdict.note("last seen held after %.1f s of the %d allowed, or %.1f s with ledger outages"
                         .formatted(worst / 1e6, DUE / SECOND, worstOnTheClock / 1e6))
                 .closest(worst, DUE);
+        return worstOfLong == 0
+                ? verdict
+                : verdict.note("and of the money for long billing windows,")
+                        .closest(worstOfLong, DUE + History.BILLING_WINDOW);
     }
 
     static Verdict spentElsewhere(Evidence evidence) {
