@@ -1,4 +1,3 @@
-# Expected to fail: on bills with a further row that is labelled
 """`spend reconcile` must not pass over a row that may be a charge (F10, K39).
 
 A bill has four bids, and a row whose label adds something to a total and whose amount equals the bids' sum.

@@ -1,4 +1,3 @@
-# Expected to fail: with costs of
 """A right bill whose costs a program worked out as CPM / 1000 in floating point must agree with the win log.
 
 The refusal is the fault, so none passes. With --control the costs have nine decimals.

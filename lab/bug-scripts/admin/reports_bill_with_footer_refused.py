@@ -1,4 +1,3 @@
-# Expected to fail: a note that a spreadsheet has padded
 """A right bill must agree with the win log though it has a line of text under its table, as ad platforms' reports do.
 
 The refusal is the fault, so none passes. With --control the same lines stand above the header.

@@ -1,4 +1,3 @@
-# Expected to fail: and the deal's bid of
 """A model whose deal id a spreadsheet has rounded must not silently replace a good one. A refusal that changes nothing
 passes.
 

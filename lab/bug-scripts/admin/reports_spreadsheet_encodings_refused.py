@@ -1,4 +1,3 @@
-# Expected to fail: a bill in Windows
 """The manual takes a model and a bill "as any spreadsheet saves it", so Excel's plain CSV and its Unicode text must be
 read.
 

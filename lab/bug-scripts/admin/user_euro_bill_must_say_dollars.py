@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """`spend reconcile` must read a euro exchange's bill as euros: one that is marked so agrees, and one marked $ does not.
 
 A refusal of the marked bill passes if it does not ask for dollars. With --control the costs have no mark.

@@ -1,6 +1,7 @@
 package org.tamberlane.campaign;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -335,6 +336,14 @@ class CsvTest {
                         .targeting()
                         .blockedProperties())
                 .containsExactly("bad.example");
+    }
+
+    @Test
+    void unicodeTextAndTheNoiseOfFloatsAreRead() throws IOException {
+        var wide = new ByteArrayInputStream(
+                "id\tbid_cpm\tfee_percent\na\t0.30000000000000004\t7.000000000000001".getBytes(UTF_16));
+        assertThat(CampaignFile.CSV.read(wide, _ -> false, _ -> {}).getFirst().json())
+                .isEqualTo(rows("id,bid_cpm,fee_percent\na,0.3,7").getFirst().json());
     }
 
     @Test

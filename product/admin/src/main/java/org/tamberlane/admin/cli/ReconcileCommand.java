@@ -77,9 +77,10 @@ final class ReconcileCommand extends AdminCommand {
             throw new UserError("--exchange needs a name");
         }
         String path = winsPath();
-        Map<String, BigInteger> billed = Bill.read(file);
+        Bill bill = Bill.read(file);
+        Map<String, BigInteger> billed = bill.costs();
         client.giveUpAfter(LONGEST_STALL);
-        readWins(client, path);
+        readWins(client, path, bill);
 
         NavigableSet<String> differing = new TreeSet<>();
         billed.forEach((id, cost) -> {
@@ -89,6 +90,9 @@ final class ReconcileCommand extends AdminCommand {
         });
         logged.keySet().stream().filter(id -> !billed.containsKey(id)).forEach(differing::add);
         print(differing, billed);
+        if (bill.remarks() > 0) {
+            err().println("Rows of text under the table that hold no amount, and were passed over: " + bill.remarks());
+        }
         err().printf(
                         "The bill has %d bids for %s, and the win log %d for %s.%n",
                         billed.size(), total(billed), logged.size(), total(logged));
@@ -110,7 +114,7 @@ final class ReconcileCommand extends AdminCommand {
     }
 
     /** A correction's cost is a difference, so the lines of one bid add up too. */
-    private void readWins(AdminClient client, String path) throws InterruptedException {
+    private void readWins(AdminClient client, String path, Bill bill) throws InterruptedException {
         try (InputStream body = client.get(path);
                 MappingIterator<JsonNode> wins =
                         Json.MAPPER.readerFor(JsonNode.class).readValues(body)) {
@@ -121,7 +125,9 @@ final class ReconcileCommand extends AdminCommand {
                             "this token is limited to some advertisers, so it can't see what exchanges bill");
                 }
                 String id = win.path("bid_id").asText();
-                currencies.add(win.path("exchange_currency").asText("USD"));
+                String currency = win.path("exchange_currency").asText("USD");
+                bill.requireCurrency(id, currency);
+                currencies.add(currency);
                 if (win.path("flags")
                         .valueStream()
                         .anyMatch(flag -> flag.asText().equals("unverified"))) {

@@ -1,19 +1,16 @@
 package org.tamberlane.admin.users;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.base.CharMatcher;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
 import java.io.Reader;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.http.Call;
 import org.tamberlane.admin.http.Problem;
+import org.tamberlane.campaign.file.FileText;
 import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.meaning.Damage;
 import org.tamberlane.escrow.token.UserHasher;
@@ -23,6 +20,7 @@ final class IdFile {
     static final int MOST_IDS = 20_000_000;
 
     private static final int LONGEST_LINE = 1_024;
+    private static final CharMatcher SEPARATORS = CharMatcher.anyOf(",;");
     private static final Pattern HEADING = Pattern.compile(
             "(?i)((user|device|mobile|advertising|ad|buyer|cookie|customer|visitor)[ ._-]?)*(u?ids?|ifas?|idfas?|[ag]aids?|maids?)");
 
@@ -83,7 +81,7 @@ final class IdFile {
 
     static Ids read(InputStream body, UserHasher hasher, @Nullable IdType type, int mostIds) throws IOException {
         var file = new IdFile(hasher, type, mostIds);
-        Reader text = decode(new BufferedInputStream(body));
+        Reader text = FileText.of(body);
         var line = new StringBuilder();
         var chars = new char[1 << 13];
         char last = 0;
@@ -105,21 +103,13 @@ final class IdFile {
         return new Ids(file.sorted(), file.seemsEmpty);
     }
 
-    /** Windows saves "Unicode text" as UTF-16, behind a mark. */
-    private static Reader decode(BufferedInputStream in) throws IOException {
-        in.mark(1);
-        boolean isWide = in.read() >= 0xFE;
-        in.reset();
-        return new InputStreamReader(in, isWide ? StandardCharsets.UTF_16 : UTF_8);
-    }
-
     private void add(String line) {
         lines++;
-        String id = (line.startsWith("\uFEFF") ? line.substring(1) : line).strip();
+        String id = withoutEmptyCells(FileText.trimmed(line));
         if (id.length() >= 2 && "\"'".indexOf(id.charAt(0)) >= 0 && id.charAt(id.length() - 1) == id.charAt(0)) {
             id = id.substring(1, id.length() - 1).replace("\"\"", "\"").strip();
         }
-        boolean isMarked = id.startsWith("=\"");
+        boolean isMarked = FormulaGuard.isMarked(id);
         id = isMarked ? FormulaGuard.remove(id) : requirePlain(id);
         if (id.isEmpty()) {
             return;
@@ -137,6 +127,11 @@ final class IdFile {
         } else if (take(id, isMarked) && doubted != null && !HEX.matcher(id).matches()) {
             takeDoubted();
         }
+    }
+
+    /** A spreadsheet saves them for columns that were once used. Its line that names the separator has none. */
+    private static String withoutEmptyCells(String line) {
+        return line.startsWith("sep=") ? line : SEPARATORS.trimTrailingFrom(line);
     }
 
     private void takeDoubted() {
@@ -160,7 +155,9 @@ final class IdFile {
             if (each <= ' ' || each > '~' || each == ',' || each == ';' || each == '"') {
                 throw refusal(
                         Problem.Status.BAD_REQUEST,
-                        "is not one id: it has a space, comma, semicolon or quote, or a character that is not printable ASCII");
+                        FileText.isUnreadable(id)
+                                ? FileText.NOT_TEXT
+                                : "is not one id: it has a space, comma, semicolon or quote, or a character that is not printable ASCII");
             }
         }
         long user = type == IdType.DEVICE ? hasher.hashOfDevice(id) : hasher.hash(id);
@@ -198,8 +195,9 @@ final class IdFile {
                 && MARKUP.matcher(id).matches()) {
             throw doubt("is markup, such as a Markdown fence or a bracket of JSON");
         }
-        if (Damage.isRewrittenId(id)) {
-            throw doubt("is a number or an error value such as a spreadsheet puts in place of an id");
+        String damage = Damage.ofId(id);
+        if (damage != null) {
+            throw refusal(Problem.Status.BAD_REQUEST, damage + ", or write =\"ID\" if it is meant");
         }
         return id;
     }

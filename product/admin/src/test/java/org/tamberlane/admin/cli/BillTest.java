@@ -35,6 +35,12 @@ class BillTest {
                 "Bid ID,cost/a,1/bid_id,cost/b,2",
                 "sep=;/Rechnung;;/Bid ID;Cost;/a;0,5;/a;1,500;/;;/a;-1,00;/b;2,0;/Gesamtbetrag;3,00;",
                 "bid_id\tnote\tcost/a\t\t1/b\tx, y\t2,00",
+                "bid_id,cost/a,1/b,2//Copyright 2027 Example. All rights reserved./Page 1 of 1/Time zone,UTC",
+                "bid_id,site,cost/a,x,1/b,x,2/Figures are final,,/Date Range:,2027-01-01 to 2027-01-31",
+                "bid_id,cost/a,1/Made on 31.01.2027 at 10:15//Part two/bid_id,cost/b,2",
+                "bid_id,cost/a,1.0000000000000002/b,1.9999999999999998/Total,3.0000000000000004",
+                "bid_id,cost/a,$4/a,-$1/a,$-1/a,($1.00)/=\"b\",$2.00 USD",
+                "bid_id,account,ctr,cost,note/a,Acme,1%,1/b,Acme,2%,2,,/Total,Acme,1.5%,3,--",
                 "Invoice 2027-01//Account,Acme 7/bid_id,cost/a,1/b,2"
             })
     void onlyBidsAreRead(String rows) throws IOException {
@@ -56,6 +62,18 @@ class BillTest {
             a,0.5/bid_id,cost/b,1      | row 1: it has an amount
             $5,a,x/bid_id,cost/b,1     | row 1: it has an amount
             id;cost/a;5/bid_id,cost    | row 2: it has an amount
+            item,bid_id,cost/,a,1/+100%,,1 | row 3: bid_id is empty
+            item,bid_id,cost/,a,1/100%,,1 | row 3: bid_id is empty
+            bid_id,item,cost/a,,1/Total,surcharge,1 | row 3: 'surcharge' could name a charge
+            bid_id,site,cost/a,x,1//Service fee,12.50 | row 4: it has 2 cells
+            bid_id,cost/a,1//A fee of $12 is added | row 4: it has 1 cells
+            bid_id,cost/a,1//Service fee,#REF! | row 4: cost must be an amount such as
+            bid_id,cost/a,1//Service fee,12 in all | row 4: cost must be an amount such as
+            bid_id,cost/a,1//0-k3x9d0q1m7ze-2hwcg-0-1, | row 4: cost must be an amount such as
+            bid_id,cost/a,1/A note,/b,1 | row 3: it stands among the bids
+            Service fee: 12.50/bid_id,cost/a,1 | row 1: it has an amount
+            bid_id,cost/1.23457E+18,1  | row 2: bid_id '1.23457E+18' is a number that a spreadsheet has rounded
+            bid_id,cost/a,0.0015000001 | row 2: cost has more than 9 decimal places
             id,cost/a,1                | row 1: the header needs one column each of bid_id and cost
             """)
     void noMoneyIsPassedOver(String rows, String message) {
@@ -63,21 +81,59 @@ class BillTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Total fees", "Fees total", "Total (tax)", "Sum of surcharges", "Gesamtgebühr", "合計 手数料"})
+    @ValueSource(
+            strings = {
+                "Total fees",
+                "Fees total",
+                "Total (tax)",
+                "Sum of surcharges",
+                "Gesamtgebühr",
+                "合計 手数料",
+                "Total + 20%",
+                "100% of total",
+                "Total * 2",
+                "Total 20",
+                "Total ×2"
+            })
     void aChargeWhoseNameOnlyHasAWordForTotalIsBilled(String label) throws IOException {
         assertThat(read("bid_id,cost/a,1/" + label + ",1")).containsOnlyKeys("a", label);
     }
 
     @Test
-    void aSpreadsheetsUnicodeTextIsReadAndAnotherEncodingIsNamed() throws IOException {
+    void anotherEncodingIsRefusedOnlyInACellThatIsUsed() throws IOException {
         Path file = Files.writeString(dir.resolve("bill.txt"), "\ufeffbid_id\tcost\r\na\t0,002\r\n", UTF_16LE);
-        assertThat(Bill.read(file)).isEqualTo(Map.of("a", BigInteger.valueOf(2_000_000)));
+        assertThat(Bill.read(file).costs()).isEqualTo(Map.of("a", BigInteger.valueOf(2_000_000)));
+
+        Files.writeString(file, "Février\nbid_id;site;cost\na;Café;0,002\n", ISO_8859_1);
+        assertThat(Bill.read(file).costs()).isEqualTo(Map.of("a", BigInteger.valueOf(2_000_000)));
 
         Files.writeString(file, "bid_id;cost\nGebühr;1\n", ISO_8859_1);
         assertThatThrownBy(() -> Bill.read(file)).hasMessageContaining("save it as CSV UTF-8");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            €0.5;      | EUR | USD
+            0,5 €;     | EUR | GBP
+            EUR 0.5;   | EUR | USD
+            0.5;EUR    | EUR | USD
+            $0.5;      | USD | EUR
+            US$0.5;    | USD | CAD
+            $0.5;      | CAD | EUR
+            0,5 kr.;   | DKK | EUR
+            0,5 zł;PLN | PLN | EUR
+            ￥0.5;     | JPY | USD
+            """)
+    void aCostMayBeMarkedOnlyWithTheCurrencyOfItsBid(String cells, String right, String wrong) throws IOException {
+        Bill bill = Bill.read(Files.writeString(dir.resolve("bill.csv"), "bid_id;cost;currency\na;" + cells));
+        assertThat(bill.costs()).isEqualTo(Map.of("a", BigInteger.valueOf(500_000_000)));
+        bill.requireCurrency("a", right);
+        bill.requireCurrency("b", wrong);
+        assertThatThrownBy(() -> bill.requireCurrency("a", wrong)).hasMessageContaining("it was bid in " + wrong);
+    }
+
     private Map<String, BigInteger> read(String rows) throws IOException {
-        return Bill.read(Files.writeString(dir.resolve("bill.csv"), rows.replace('/', '\n')));
+        return Bill.read(Files.writeString(dir.resolve("bill.csv"), rows.replace('/', '\n')))
+                .costs();
     }
 }

@@ -131,6 +131,12 @@ class IdFileTest {
         assertThat(read("=\"a|b\"".getBytes(UTF_8))).containsExactly(hasher.hash("a|b"));
     }
 
+    @Test
+    void emptyCellsAfterAnIdArePassedOver() throws IOException {
+        assertThat(read("user_id,,\na,,\n;\n".getBytes(UTF_8))).containsExactly(hasher.hash("a"));
+        assertThatThrownBy(() -> read("sep=;\na;".getBytes(UTF_8))).hasMessageContaining("line 1");
+    }
+
     private long[] read(byte[] file) throws IOException {
         return read(file, 100);
     }

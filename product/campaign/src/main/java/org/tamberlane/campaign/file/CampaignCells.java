@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tamberlane.campaign.Campaign;
 import org.tamberlane.campaign.json.CampaignJson;
+import org.tamberlane.campaign.meaning.Damage;
 
 /** A campaign as a spreadsheet's row, before {@link FormulaGuard} and quoting. It imports back unchanged. */
 public final class CampaignCells {
@@ -64,7 +65,7 @@ public final class CampaignCells {
 
     private static String cell(Column column, JsonNode value) {
         if (column.kind() == Column.Kind.MONEY) {
-            return Amounts.export(value.asText());
+            return Numbers.export(value.asText());
         }
         return value.isContainerNode() ? value.toString() : value.asText();
     }
@@ -85,7 +86,8 @@ public final class CampaignCells {
                 || joined.startsWith("[")
                 || (values.size() == 1
                         && (!Character.isLetter(joined.codePointAt(0))
-                                || DATE_OR_TRUTH.matcher(joined).matches()))
+                                || DATE_OR_TRUTH.matcher(joined).matches()
+                                || Damage.ofId(joined) != null))
                 || !values.valueStream().map(JsonNode::asText).allMatch(Lists::isPlain);
         return unsafe ? values.toString() : joined;
     }

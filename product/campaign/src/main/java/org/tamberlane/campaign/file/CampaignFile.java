@@ -6,8 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -30,8 +28,6 @@ public enum CampaignFile {
     /** Four times the largest campaign, for quotation marks and escapes. */
     static final int MAX_ROW_CHARS = 32 << 20;
 
-    private static final char BYTE_ORDER_MARK = '\uFEFF';
-
     @SuppressWarnings("ArrayRecordComponent")
     private record Line(int number, byte[] text) implements Row {
         @Override
@@ -53,24 +49,19 @@ public enum CampaignFile {
      * @throws UnreadableFileException if the fault is not confined to a row
      */
     public List<Row> read(InputStream in, Predicate<String> isStored, LongConsumer takeHeap) throws IOException {
-        var meter = new RowMeter(new InputStreamReader(in, UTF_8.newDecoder()), takeHeap);
-        var text = new BufferedReader(meter);
-        try {
-            text.mark(1);
-            if (text.read() != BYTE_ORDER_MARK) {
-                text.reset();
-            }
-            return this == CSV ? CsvReader.read(text, meter, isStored) : readLines(text, meter);
-        } catch (CharacterCodingException e) {
-            throw new UnreadableFileException("the file is not UTF-8 text; in a spreadsheet, save it as CSV UTF-8");
-        }
+        var meter = new RowMeter(FileText.of(in), takeHeap);
+        return this == CSV ? CsvReader.read(meter, isStored) : readLines(meter);
     }
 
-    private static List<Row> readLines(BufferedReader text, RowMeter meter) throws IOException {
+    private static List<Row> readLines(RowMeter meter) throws IOException {
+        var text = new BufferedReader(meter);
         List<Row> rows = new ArrayList<>();
         int number = 1;
         for (String line = text.readLine(); line != null; line = text.readLine(), number++) {
             meter.endRow();
+            if (FileText.isUnreadable(line)) {
+                throw new UnreadableFileException("row " + number + " " + FileText.NOT_TEXT);
+            }
             if (rows.isEmpty() && (line.strip().startsWith("[") || line.strip().equals("{"))) {
                 throw new UnreadableFileException(
                         "the file is a JSON list, or JSON that is spread over lines; put each campaign on a line of its own, as jq -c does");

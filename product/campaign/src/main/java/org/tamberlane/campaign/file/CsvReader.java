@@ -1,6 +1,5 @@
 package org.tamberlane.campaign.file;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,9 +10,12 @@ import java.util.function.Predicate;
 final class CsvReader {
     private CsvReader() {}
 
-    static List<Row> read(BufferedReader text, RowMeter meter, Predicate<String> isStored) throws IOException {
-        var csv = new CsvRows(text, CsvRows.LONGEST_CELL_CHARS, CsvReader::knownHeadings);
+    static List<Row> read(RowMeter meter, Predicate<String> isStored) throws IOException {
+        var csv = new CsvRows(meter, CsvRows.LONGEST_CELL_CHARS, CsvReader::knownHeadings);
         requireOneHeader(csv);
+        if (csv.headings().stream().anyMatch(FileText::isUnreadable)) {
+            throw new UnreadableFileException("row " + csv.headerRow() + " " + FileText.NOT_TEXT);
+        }
         var sheet = new Sheet(csv.headings(), csv.separator());
         int stray = csv.firstTitle(cells -> sheet.looksLikeCampaign(cells, isStored));
         if (stray > 0) {
@@ -28,6 +30,7 @@ final class CsvReader {
                 if (isPlainlyAHeader(cells)) {
                     throw twoHeaders(csv.headerRow(), csv.number());
                 }
+                csv.requireText(cells);
                 rows.add(sheet.add(csv.number(), cells));
                 CampaignFile.checkRowCount(rows.size());
             }
@@ -42,10 +45,6 @@ final class CsvReader {
     }
 
     private static void requireOneHeader(CsvRows csv) throws IOException {
-        if (csv.headerRow() == 0 && csv.head().contains("ï»¿")) {
-            throw new UnreadableFileException(
-                    "the file was opened as Windows-1252, which garbles it; export it again, and open it as UTF-8");
-        }
         if (csv.headerRow() == 0) {
             throw new UnreadableFileException(
                     csv.head().isBlank()

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.meaning.Entries;
 
 /**
- * Splits CSV into rows, whichever separator its spreadsheet chose. The separator and the header row are those that give the
+ * Splits the {@link FileText} of any imported table into rows, whichever separator its spreadsheet chose. The separator and the header row are those that give the
  * most known headings, and the comma if none does.
  */
 public final class CsvRows {
@@ -56,8 +56,7 @@ public final class CsvRows {
     private int number;
 
     /** @param knownHeadings how many a row has, or 0 if it can't be the header */
-    public CsvRows(BufferedReader text, int mostCellChars, ToLongFunction<List<String>> knownHeadings)
-            throws IOException {
+    public CsvRows(Reader file, int mostCellChars, ToLongFunction<List<String>> knownHeadings) throws IOException {
         factory = CsvFactory.builder()
                 .enable(CsvParser.Feature.TRIM_SPACES)
                 .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
@@ -65,6 +64,7 @@ public final class CsvRows {
                         .maxStringLength(mostCellChars)
                         .build())
                 .build();
+        var text = new BufferedReader(file);
         head = peek(text);
         long most = 0;
         for (char each : SEPARATORS) {
@@ -78,6 +78,13 @@ public final class CsvRows {
                     headings = rows.get(i);
                 }
             }
+        }
+        if (headerRow == 0 && head.contains("ï»¿")) {
+            throw new BadRowException(
+                    1, "was opened as Windows-1252, which garbles it; export it again, and open it as UTF-8");
+        }
+        if (headerRow == 0 && (FileText.isUnreadable(head) || head.indexOf('\0') >= 0)) {
+            throw new BadRowException(1, FileText.NOT_TEXT);
         }
         parser = parser(text, separator);
     }
@@ -134,11 +141,16 @@ public final class CsvRows {
         }
     }
 
-    private static String peek(BufferedReader text) throws IOException {
-        text.mark(1);
-        if (text.read() != '\uFEFF') {
-            text.reset();
+    /** For the cells that are used of the row that {@link #next} last read. */
+    public void requireText(List<String> cells) {
+        for (String cell : cells) {
+            if (FileText.isUnreadable(cell)) {
+                throw new BadRowException(number, FileText.NOT_TEXT);
+            }
         }
+    }
+
+    private static String peek(BufferedReader text) throws IOException {
         text.mark(HEAD_CHARS + 1);
         CharBuffer head = CharBuffer.allocate(HEAD_CHARS);
         int read = 0;
@@ -178,8 +190,7 @@ public final class CsvRows {
         }
         List<String> cells = new ArrayList<>();
         while (from.nextToken() == JsonToken.VALUE_STRING) {
-            String cell = from.getText().strip();
-            cells.add(cell.isEmpty() ? "" : cell);
+            cells.add(FileText.ofCell(from.getText()));
             if (cells.size() > MAX_CELLS) {
                 throw new BadRowException(row, "has more than " + MAX_CELLS + " cells");
             }

@@ -18,6 +18,11 @@ public final class FormulaGuard {
         return cell.startsWith("'") && needsGuard(cell) ? cell.substring(1) : TextMarks.withoutFormula(cell);
     }
 
+    /** Whether it is written as in {@code ="007"}, which says that the text is meant as it stands. */
+    public static boolean isMarked(String cell) {
+        return !TextMarks.withoutFormula(cell).equals(cell);
+    }
+
     private static boolean needsGuard(String text) {
         int first = 0;
         while (first < text.length() && (text.charAt(first) == '\'' || text.charAt(first) == ' ')) {

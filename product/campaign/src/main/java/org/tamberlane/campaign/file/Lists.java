@@ -1,15 +1,19 @@
 package org.tamberlane.campaign.file;
 
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tamberlane.campaign.json.InvalidFieldException;
+import org.tamberlane.campaign.meaning.Damage;
 
 /** Splits a cell into a list's entries. One that may be a number in a spreadsheet's format is refused. */
 final class Lists {
     static final Pattern SEPARATOR = Pattern.compile("[|,;\\r\\n]");
 
     private static final int MAX_ENTRIES = 100_000;
+
+    private static final Set<String> LISTS_OF_IDS = Set.of("deals", "segments", "blocked_segments");
 
     /** As in 33,00 and 1,2E+11. */
     private static final String DECIMALS = "\\d{1,18},0{1,2}|\\d,\\d{1,18}E\\+\\d{1,3}";
@@ -55,6 +59,12 @@ final class Lists {
                     column.path(),
                     "'" + cell + "' could be a number that a spreadsheet has formatted; write only its digits, or [\""
                             + cell + "\"] if it is meant as it stands");
+        }
+        String damage = LISTS_OF_IDS.contains(column.field()) ? Damage.ofId(cell) : null;
+        if (damage != null) {
+            throw new InvalidFieldException(
+                    column.path(),
+                    "'" + cell + "' " + damage + ", or write [\"" + cell + "\"] if it is meant as it stands");
         }
         List<String> entries = SEPARATOR
                 .splitAsStream(cell)

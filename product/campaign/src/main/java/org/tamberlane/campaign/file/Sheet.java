@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -17,7 +16,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,7 +31,6 @@ final class Sheet {
     /** Ends a cell in a row's text. No UTF-8 holds it. */
     private static final byte CELL_END = (byte) 0xff;
 
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,18})(?:[.,]0{1,2})?");
     private static final Pattern PERCENT_SIGN = Pattern.compile("\\h?%$");
     private static final Pattern OBJECTS = Pattern.compile("\\[\\s*\\{");
     private static final Map<String, String> ZONES_BY_LOWER_CASE =
@@ -41,11 +38,11 @@ final class Sheet {
 
     private final List<String> headings;
     private final Map<Column, Integer> positions = new LinkedHashMap<>();
-    private final Amounts amounts;
+    private final Numbers numbers;
 
     Sheet(List<String> headings, char separator) {
         this.headings = headings;
-        this.amounts = new Amounts(separator);
+        this.numbers = new Numbers(separator);
         for (int i = 0; i < headings.size(); i++) {
             if (!headings.get(i).isEmpty() && positions.put(known(headings.get(i)), i) != null) {
                 throw new UnreadableFileException("the header has the column '" + headings.get(i) + "' twice");
@@ -67,7 +64,7 @@ final class Sheet {
             if (position < cells.size()) {
                 kept.add(cells.get(position).getBytes(UTF_8));
                 if (column.kind() == Column.Kind.MONEY) {
-                    amounts.observe(TextMarks.withoutFormula(cells.get(position)), column.path());
+                    numbers.observe(TextMarks.withoutFormula(cells.get(position)), column.path());
                 }
             }
         });
@@ -109,17 +106,13 @@ final class Sheet {
     }
 
     private Optional<String> idIn(String cell) {
-        return Optional.of(value(
-                                Column.ID,
-                                TextMarks.withoutFormula(
-                                        cell.replace('\u00a0', ' ').strip()))
-                        .asText())
+        return Optional.of(value(Column.ID, TextMarks.withoutFormula(cell)).asText())
                 .filter(Value::isId);
     }
 
     private static boolean isStatusOrAmount(Column column, String cell) {
         return column.kind() == Column.Kind.MONEY
-                ? Amounts.isAmount(cell)
+                ? Numbers.isDollars(cell)
                 : column.field().equals("status")
                         && Stream.of(Campaign.Status.values())
                                 .anyMatch(status -> status.name().equalsIgnoreCase(cell));
@@ -198,11 +191,10 @@ final class Sheet {
             case TEXT ->
                 TextNode.valueOf(cell.startsWith("'") && CampaignCells.isGuardedName(cell) ? cell.substring(1) : cell);
             case WORD -> word(cell);
-            case NUMBER -> number(cell);
-            case MONEY -> TextNode.valueOf(amounts.plain(cell, column.path()));
-            // It is under a thousand, so a comma is its decimal mark.
+            case NUMBER -> Numbers.whole(cell);
+            case MONEY -> TextNode.valueOf(numbers.dollars(cell, column.path()));
             case PERCENT ->
-                TextNode.valueOf(PERCENT_SIGN.matcher(cell).replaceFirst("").replace(',', '.'));
+                TextNode.valueOf(Numbers.small(PERCENT_SIGN.matcher(cell).replaceFirst("")));
             case ZONE -> TextNode.valueOf(ZONES_BY_LOWER_CASE.getOrDefault(lowerCase(cell), cell));
             case TIME -> Times.read(cell, column.path());
             case JSON -> Json.parse(cell, column.path());
@@ -217,7 +209,7 @@ final class Sheet {
                 .forEach(entry -> list.add(
                         switch (column.kind()) {
                             case WORD_LIST -> word(entry);
-                            case NUMBER_LIST -> number(entry);
+                            case NUMBER_LIST -> Numbers.whole(entry);
                             default -> TextNode.valueOf(entry);
                         }));
         return list;
@@ -225,12 +217,6 @@ final class Sheet {
 
     private static JsonNode word(String cell) {
         return TextNode.valueOf(lowerCase(cell).replace(' ', '_').replace('-', '_'));
-    }
-
-    /** Anything else stays text, which validation then refuses by name. */
-    private static JsonNode number(String cell) {
-        Matcher number = WHOLE_NUMBER.matcher(cell);
-        return number.matches() ? LongNode.valueOf(Long.parseLong(number.group(1))) : TextNode.valueOf(cell);
     }
 
     private static String lowerCase(String text) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
 /** Takes off what tells a spreadsheet that a value is text: an apostrophe, as in {@code '007}, or a formula, as in {@code ="007"}. */
-final class TextMarks {
+public final class TextMarks {
     /** No valid entry is as long. */
     private static final int MAX_LENGTH = 2048;
 
@@ -35,7 +35,14 @@ final class TextMarks {
         return marked(entry) != null;
     }
 
-    /** An entry of a list without its mark. An apostrophe is surely one only before what a spreadsheet would rewrite. */
+    /** An apostrophe is surely a mark only before what a spreadsheet would rewrite. */
+    public static boolean hasApostrophe(String text) {
+        return text.length() > 1
+                && "'‘’".indexOf(text.charAt(0)) >= 0
+                && (DIGITS.matcher(text.substring(1)).matches() || CampaignCells.isRewritten(text.substring(1)));
+    }
+
+    /** An entry of a list without its mark. */
     static String remove(String entry, Column column) {
         Matcher marked = marked(entry);
         if (marked == null) {
@@ -45,9 +52,8 @@ final class TextMarks {
         if (!text.equals(marked.group(1))) {
             return text.strip();
         }
-        String rest = marked.group(1).substring(1);
-        if ("'‘’".contains(marked.group(2)) && (DIGITS.matcher(rest).matches() || CampaignCells.isRewritten(rest))) {
-            return rest;
+        if (hasApostrophe(text)) {
+            return text.substring(1);
         }
         if (LISTS_WITH_QUOTES.contains(column.field())) {
             return entry;

@@ -60,30 +60,40 @@ public final class Damage {
     /** Spelt just so, these are also places or ids. */
     private static final Set<String> REAL_NAMES = Set.of("NA", "Nan", "None", "0", "true", "false");
 
+    private static final String ERROR = "is a spreadsheet's error value; mend the formula";
+    private static final String ROUNDED =
+            "is a number that a spreadsheet has rounded; format the cell as text and enter it again";
     private static final String GARBLED =
             "is garbled, as UTF-8 is when read in another encoding; open the file as UTF-8";
-    private static final String MISSING = "stands for a missing value; to remove a list, leave it empty";
+    private static final String MISSING = "stands for a missing value; to give none, leave it empty";
 
     private Damage() {}
 
-    /** Whether an id that must match exactly is a number or an error value that a spreadsheet has put in its place. */
-    public static boolean isRewrittenId(String id) {
+    /** For an id that must match exactly, in any kind of file. Since a real one could look so, its reader offers a way out. */
+    public static @Nullable String ofId(String id) {
         // A list has millions, so few of them may reach a pattern.
         boolean mayBeError =
                 id.startsWith("#") || id.indexOf(':') > 0 || id.endsWith(".") || id.length() <= "error".length();
-        return (mayBeError && ERROR_FOR_ID.matcher(id).matches())
-                || ((id.indexOf('.') > 0 || id.indexOf('+') > 0)
-                        && FLOAT.matcher(id).matches());
+        if (mayBeError && ERROR_FOR_ID.matcher(id).matches()) {
+            return ERROR;
+        }
+        return (id.indexOf('.') > 0 || id.indexOf('+') > 0) && FLOAT.matcher(id).matches() ? ROUNDED : null;
+    }
+
+    /** For a model's key, which is an id and must also be what a campaign's list can hold. */
+    public static @Nullable String ofKey(String key) {
+        String damage = ofId(key);
+        return damage != null ? damage : ofEntry(key);
     }
 
     /** For an entry of a list, or another value that fills a cell. */
     static @Nullable String ofCell(String text) {
         if ((text.startsWith("#") || text.indexOf(':') > 0 || text.indexOf('：') > 0)
                 && ERROR_VALUE.matcher(text).matches()) {
-            return "is a spreadsheet's error value; mend the formula";
+            return ERROR;
         }
         if (text.indexOf('+') > 0 && ROUNDED_NUMBER.matcher(text).matches()) {
-            return "is a number that a spreadsheet has rounded; format the cell as text and enter it again";
+            return ROUNDED;
         }
         if (text.endsWith("...") || text.endsWith("…")) {
             return "ends in dots, as a cell does that is still loading or was cut short";

@@ -1,16 +1,18 @@
 package org.tamberlane.campaign.model;
 
-import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.tamberlane.campaign.Targeting.DeviceType;
+import org.tamberlane.campaign.file.FormulaGuard;
+import org.tamberlane.campaign.file.Numbers;
+import org.tamberlane.campaign.file.TextMarks;
 import org.tamberlane.campaign.json.InvalidFieldException;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.json.TargetingJson;
 import org.tamberlane.campaign.json.Value;
+import org.tamberlane.campaign.meaning.Damage;
 import org.tamberlane.campaign.meaning.PropertyNames;
 import org.tamberlane.campaign.meaning.Reading;
 
@@ -30,7 +32,9 @@ public enum ModelColumn {
     private static final Pattern ANY_FORMAT = Pattern.compile(String.join("|", FORMATS));
     private static final Pattern ANY_SIZE = Pattern.compile("[1-9]\\d{0,4}x[1-9]\\d{0,4}");
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w-]([\\w.-]*[\\w-])?");
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("(\\d{1,9})(\\.0+)?");
+
+    /** Requests really name properties such as "null" and "1.0", and the auction log writes them so. An app's number with decimals is damage. */
+    private static final Pattern AS_LOGGED = Pattern.compile("(?!\\d{9,10}\\.0+$)[a-z\\d._-]+");
 
     /** Bidders compare properties without it. */
     private static final Pattern IGNORED_START = Pattern.compile("^(www\\.|id(?=\\d+$))");
@@ -41,8 +45,22 @@ public enum ModelColumn {
         return Json.name(this);
     }
 
+    /** The {@link #value} of a file's cell. A key that a spreadsheet has rewritten would match nothing, so it is refused. */
+    String read(String cell) {
+        String text = TextMarks.hasApostrophe(cell) ? cell.substring(1) : FormulaGuard.remove(cell);
+        boolean isFreeText = this == DEAL
+                || this == EXCHANGE
+                || (this == PROPERTY && !AS_LOGGED.matcher(text).matches());
+        String damage = isFreeText && !FormulaGuard.isMarked(cell) ? Damage.ofKey(text) : null;
+        if (damage != null) {
+            throw new InvalidFieldException(
+                    heading(), "'%.60s' %s, or write =\"ID\" if it is meant as it stands".formatted(text, damage));
+        }
+        return value(text);
+    }
+
     /** The one spelling in which a cell is stored. A device type becomes its code. */
-    String value(String cell) {
+    private String value(String cell) {
         if (cell.isEmpty() && this != FORMAT && this != EXCHANGE && this != HOUR_OF_WEEK) {
             return "";
         }
@@ -52,7 +70,7 @@ public enum ModelColumn {
             case COUNTRY -> TargetingJson.country(text);
             case DEVICE_TYPE ->
                 Integer.toString(
-                        WHOLE_NUMBER.matcher(cell).matches()
+                        number(cell).node().isNumber()
                                 ? number(cell).integer(1, DeviceType.values().length)
                                 : text.oneOf(DeviceType.values()).code());
             case FORMAT -> text.matching(ANY_FORMAT, "one of " + String.join(", ", FORMATS));
@@ -66,17 +84,14 @@ public enum ModelColumn {
     public static String settledProperty(String name) {
         try {
             String stored = PROPERTY.value(name);
-            return stored.equals(PROPERTY.value(stored)) ? stored : "";
+            return stored.equals(PROPERTY.read(stored)) ? stored : "";
         } catch (InvalidFieldException _) {
             return "";
         }
     }
 
     private Value number(String cell) {
-        Matcher number = WHOLE_NUMBER.matcher(cell);
-        return new Value(
-                number.matches() ? LongNode.valueOf(Long.parseLong(number.group(1))) : TextNode.valueOf(cell),
-                heading());
+        return new Value(Numbers.whole(Numbers.small(cell)), heading());
     }
 
     private static String property(Value text) {

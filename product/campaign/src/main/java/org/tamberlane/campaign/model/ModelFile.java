@@ -1,16 +1,16 @@
 package org.tamberlane.campaign.model;
 
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.file.CsvRows;
+import org.tamberlane.campaign.file.FileText;
 import org.tamberlane.campaign.file.FormulaGuard;
+import org.tamberlane.campaign.file.Numbers;
 import org.tamberlane.campaign.json.InvalidFieldException;
 
 /** Reads a model's CSV: a header, and then a row for each key with its factor. */
@@ -19,6 +19,10 @@ public final class ModelFile {
     public static final int MAX_ROWS = 1_000_000;
 
     private static final String FACTOR = "factor";
+
+    /** In lower case it may be a property from the auction log. */
+    private static final Pattern TOTAL = Pattern.compile("(?=[GST])(?i:(?:grand |sub-?)?totals?:?)");
+
     private static final int MOST_CELL_CHARS = 1 << 16;
     private static final List<String> KNOWN = Stream.concat(
                     Stream.of(FACTOR), Stream.of(ModelColumn.values()).map(ModelColumn::heading))
@@ -47,10 +51,9 @@ public final class ModelFile {
 
     /** Returns the model as {@link ModelCodec} encodes it, or throws {@link BadModelException} for the first fault. */
     public static byte[] read(InputStream file, Factor byDefault) throws IOException {
-        var text = new BufferedReader(new InputStreamReader(file, StandardCharsets.UTF_8));
         try {
             var csv = new CsvRows(
-                    text,
+                    FileText.of(file),
                     MOST_CELL_CHARS,
                     row -> row.stream()
                             .map(ModelFile::heading)
@@ -64,7 +67,7 @@ public final class ModelFile {
 
     private static String heading(String cell) {
         return KNOWN.stream()
-                .filter(known -> CsvRows.bare(known).equals(CsvRows.bare(cell)))
+                .filter(known -> CsvRows.bare(known).equals(CsvRows.bare(FormulaGuard.remove(cell))))
                 .findAny()
                 .orElse(cell.toLowerCase(Locale.ROOT));
     }
@@ -85,6 +88,9 @@ public final class ModelFile {
                 if (!cells.get(i).isEmpty()) {
                     throw bad("", "has more cells than the header");
                 }
+            }
+            if (TOTAL.matcher(cells.getFirst()).matches()) {
+                throw bad("", "looks like a total; delete it, or write =\"ID\" if its first cell is a key");
             }
             if (rows.factors.size() == MAX_ROWS) {
                 throw bad("", "is past the limit of " + MAX_ROWS + " rows");
@@ -140,9 +146,8 @@ public final class ModelFile {
         return headings;
     }
 
-    /** No factor has thousands, so a comma can only be its decimal mark. */
     private static Factor parse(String cell) {
-        return Factor.parse(cell.replace(',', '.'));
+        return Factor.parse(Numbers.small(FormulaGuard.remove(cell)));
     }
 
     private static boolean isFactor(String cell) {
@@ -171,11 +176,8 @@ public final class ModelFile {
             }
             cells = row;
         } while (cells.stream().allMatch(String::isEmpty));
-        cells.replaceAll(FormulaGuard::remove);
-        for (String cell : cells) {
-            if (cell.indexOf('\uFFFD') >= 0) {
-                throw bad("", "is not UTF-8 text");
-            }
+        if (csv.number() >= csv.headerRow()) {
+            csv.requireText(cells);
         }
         return true;
     }

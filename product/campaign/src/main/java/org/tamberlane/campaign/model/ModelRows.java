@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.tamberlane.campaign.Factor;
+import org.tamberlane.campaign.file.FormulaGuard;
 
 /** The rows of a model while its file is read, with no object for any. As a strategy, it compares them by their keys. */
 final class ModelRows implements IntHash.Strategy {
@@ -18,12 +19,16 @@ final class ModelRows implements IntHash.Strategy {
         final IntArrayList places = new IntArrayList();
         private final Object2IntOpenHashMap<String> placeByValue = new Object2IntOpenHashMap<>();
 
+        /** Until a cell has had a mark for text, each value reads as itself. */
+        private boolean hasMarked;
+
         private Cells(ModelColumn column) {
             this.column = column;
         }
 
         void add(String cell) {
-            String value = placeByValue.containsKey(cell) ? cell : column.value(cell);
+            String value = placeByValue.containsKey(cell) && !hasMarked ? cell : column.read(cell);
+            hasMarked |= cell.startsWith("'") || FormulaGuard.isMarked(cell);
             int place = placeByValue.getOrDefault(value, values.size());
             if (place == values.size()) {
                 placeByValue.put(value, place);
