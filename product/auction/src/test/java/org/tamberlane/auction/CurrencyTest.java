@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.tamberlane.auction.Market.BANNER;
 import static org.tamberlane.auction.Market.BANNER_IMP;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -104,6 +105,40 @@ class CurrencyTest {
                         .toList());
         market.looksLeft = 0;
         assertThat(in(currency, 10_000_000, market).answer(BANNER_IMP, "")).startsWith("c");
+    }
+
+    /** The step is a cent, so the first four bid $2.00 or £1.53, and the last a cent less. */
+    @ParameterizedTest
+    @CsvSource({"USD, 2.00, 1.999999", "GBP, 1.989, 1.988999"})
+    void campaignsWhosePricesRoundToOneStepHaveEqualChances(String currency, String least, String under) {
+        Market market = new Market()
+                .add("least", least, "", BANNER)
+                .add("dearer", "2.001", "", BANNER)
+                .add("halved", "4.001", "'bid_modifiers':[{'targeting':{},'factor':'0.5'}]", BANNER)
+                .add("paced", "9", "'bid_strategy':'lowest_cost'", BANNER)
+                .pace("paced", "2.0007")
+                .add("under", under, "", BANNER);
+        Map<String, Integer> wins = winners(in(currency, 10_000_000, market), BANNER_IMP, 2_000);
+        assertThat(wins).containsOnlyKeys("least", "dearer", "halved", "paced");
+        assertThat(wins.values()).allMatch(count -> count > 400 && count < 600);
+    }
+
+    @Test
+    void withinAStepAnAgreedPriceStillGoesToTheHighestBidCpm() {
+        Market market = new Market()
+                .add("low", "2.001", "'targeting':{'deals':['d']}", BANNER)
+                .add("high", "2.005", "'targeting':{'deals':['d']}", BANNER);
+        String imp = PricingTest.deals("{'id':'d','at':3,'bidfloor':2}");
+        assertThat(winners(in("USD", 10_000_000, market), imp, 50)).containsOnlyKeys("high");
+    }
+
+    private static Map<String, Integer> winners(Market market, String imp, int requests) {
+        Map<String, Integer> wins = new HashMap<>();
+        for (int i = 0; i < requests; i++) {
+            assertThat(market.bids(imp, "")).isTrue();
+            wins.merge(market.firstBid().get("cid").asText(), 1, Integer::sum);
+        }
+        return wins;
     }
 
     @Test

@@ -224,6 +224,30 @@ class PricingTest {
                 .isEqualTo("1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 0, 3, 728", "0.1, 1, 3, 728", "0.5, 0, 3, 728", "0.75, 0, 3, 300", "1, 0, 4, 300"})
+    void aBannerBidsInTheOfferedSizeThatItsModelValuesMost(String factor, String floor, String price, int width)
+            throws IOException {
+        Market market = withModel(
+                new Market()
+                        .add("c", "4", "'bid_model':'m'", BANNER.replace("'300x250'", "'300x250','728x90','160x600'")),
+                "size,factor\n160x600,1\n300x250," + factor);
+        String imp = "'banner':{'format':[{'w':728,'h':90},{'w':300,'h':250}]},'bidfloor':" + floor;
+        assertThat(price(market, imp, "")).isEqualTo(price);
+        assertThat(market.firstBid().get("w").asInt()).isEqualTo(width);
+    }
+
+    @Test
+    void aVideoBidsInAnotherSizeThatItsPlayerScalesDown() throws IOException {
+        Market market = withModel(
+                new Market()
+                        .add("c", "4", "'bid_model':'m'", Market.VIDEO + ",'sizes':['640x360','1280x720','900x900']"),
+                "size,factor\n640x360,0\n900x900,1");
+        assertThat(price(market, "'video':{'mimes':['video/mp4'],'w':640,'h':360}", ""))
+                .isEqualTo("3");
+        assertThat(market.firstBid().get("w").asInt()).isEqualTo(1280);
+    }
+
     @Test
     void aModelPricesEachDealThatIsAnAuction() throws IOException {
         Market market = withModel(

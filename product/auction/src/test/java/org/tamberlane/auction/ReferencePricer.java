@@ -77,7 +77,7 @@ final class ReferencePricer {
                 && (wants.blockedProperties().isEmpty() || !facts.domain().isEmpty());
     }
 
-    private static String key(Offer offer, Facts facts, String deal) {
+    private String key(Offer offer, Facts facts, String deal) {
         ZonedDateTime local = facts.time().atZone(offer.zoneRules().getOffset(facts.time()));
         return switch (offer.pricing().model()) {
             case "country" -> facts.country();
@@ -89,7 +89,8 @@ final class ReferencePricer {
                         ? banner.sizes().stream()
                                 .map(Creative.Size::toString)
                                 .filter(facts.sizes()::contains)
-                                .findFirst()
+                                .max(Comparator.comparing(
+                                        size -> factorsByModel.get("size").getOrDefault(size, BY_DEFAULT)))
                                 .orElseThrow()
                         : "";
             default -> throw new IllegalArgumentException(offer.pricing().model());

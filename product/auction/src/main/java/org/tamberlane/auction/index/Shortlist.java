@@ -10,7 +10,7 @@ import org.tamberlane.auction.rules.PriceBounds;
 /**
  * The postings that the {@link Lists} have found for an imp, and that have not been tried. Each has a <em>bound</em>, which its
  * price can't pass. A <em>rough</em> bound counts only its group, and the campaign's sketch is read once that is the highest.
- * Those with the highest final bound are set apart as <em>tied</em>, and are drawn by lot. Reused by one thread.
+ * Those whose final bounds allow the highest bid are set apart as <em>tied</em>, and are drawn by lot. Reused by one thread.
  */
 final class Shortlist {
     static final long NO_BOUND = -1;
@@ -93,16 +93,13 @@ final class Shortlist {
         return tiedCount > 0;
     }
 
-    /** Sets apart the campaigns with the highest bound, each once. The last ones must all have been drawn. */
+    /** Adds the postings with the highest bound to the tied. */
     void tieHighest(Layer[] layers) {
         for (long bound = highestBound(); heapSize > 0 && highestBound() == bound; ) {
             int place = (int) heap[0] & PLACE_MASK;
             int slot = layers[layerNumbers[place]].postings().slot(positions[place]);
             tied[tiedCount++] = (long) slot << Integer.SIZE | place;
             replaceHighest(heap[--heapSize]);
-        }
-        if (tiedCount > 1) {
-            dropRepeats();
         }
     }
 
@@ -124,7 +121,11 @@ final class Shortlist {
         }
     }
 
-    private void dropRepeats() {
+    /** Leaves each campaign once among the tied. */
+    void dropRepeats() {
+        if (tiedCount < 2) {
+            return;
+        }
         Arrays.sort(tied, 0, tiedCount);
         int kept = 1;
         for (int i = 1; i < tiedCount; i++) {

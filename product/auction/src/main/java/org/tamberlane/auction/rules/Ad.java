@@ -121,6 +121,19 @@ public final class Ad {
         return fitsFormat && meetsShared(words, to, Clauses.end(words, ad), slot, opportunity);
     }
 
+    /** Where the clause of its sizes starts, for a banner or a video that states some. */
+    static int sizes(long[] words, int ad) {
+        int code = format(words, ad) == BANNER ? BannerAd.SIZES : MediaAd.SIZES;
+        return Clauses.find(code, words, ad + 2, Clauses.end(words, ad + 1));
+    }
+
+    /** Whether the imp takes the fit's size in the ad's format. */
+    static boolean takesSize(long[] words, int ad, Imp imp, Fit fit) {
+        return format(words, ad) == BANNER
+                ? imp.banner.takes(fit.width, fit.height)
+                : MediaAd.takes(fit.width, fit.height, imp.video);
+    }
+
     /** From 0 to 3: banner, video, audio or native. */
     public static int format(long[] words, int ad) {
         return Clauses.code(words[ad]);

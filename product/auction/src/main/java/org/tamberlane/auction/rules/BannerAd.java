@@ -10,7 +10,7 @@ import org.tamberlane.campaign.meaning.MediaTypes;
 
 /** What is particular to a banner, as {@link Clauses}: its sizes, its types and, if it states any, its content types. */
 final class BannerAd {
-    private static final int SIZES = 0;
+    static final int SIZES = 0;
     private static final int TYPES = 1;
     private static final int MIMES = 2;
 

@@ -127,14 +127,41 @@ public final class CampaignRules {
         return weights > 0 && !opportunity.work.isOutOfTime();
     }
 
-    /**
-     * A campaign that names deals bids only through them, and one that names none only in the open auction. Of several deals it
-     * takes the highest agreed price, and with none the highest of its own.
-     */
     private static boolean meetsTerms(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
         fit.cpmNanoUsd = 0;
         fit.priceIsAgreed = false;
         fit.durationSeconds = Ad.durationSeconds(words, ad);
+        tryMarkets(words, row, ad, opportunity, fit);
+        if (opportunity.pricer.pricesSizes(words, row) && fit.width != 0) {
+            tryOtherSizes(words, row, ad, opportunity, fit);
+        }
+        return fit.cpmNanoUsd > 0;
+    }
+
+    /** The fit keeps its size, unless another that the imp takes gets a higher price. */
+    private static void tryOtherSizes(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
+        long first = Clauses.pack(fit.width, fit.height);
+        long best = first;
+        int sizes = Ad.sizes(words, ad);
+        for (int at = sizes + 1, end = Clauses.end(words, sizes);
+                at < end && fit.mayRiseInAuction() && !opportunity.work.isOutOfTime();
+                at++) {
+            fit.setSize(words[at]);
+            if (words[at] != first && Ad.takesSize(words, ad, opportunity.imp, fit)) {
+                opportunity.work.add(1 + opportunity.listed / 16);
+                long before = fit.cpmNanoUsd;
+                tryMarkets(words, row, ad, opportunity, fit);
+                best = fit.cpmNanoUsd > before ? words[at] : best;
+            }
+        }
+        fit.setSize(best);
+    }
+
+    /**
+     * A campaign that names deals bids only through them, and one that names none only in the open auction. Of several deals it
+     * takes the highest agreed price, and with none the highest of its own.
+     */
+    private static void tryMarkets(long[] words, int row, int ad, Opportunity opportunity, Fit fit) {
         long openFloor = Ad.openFloorCpmNanoUsd(words, ad, opportunity.imp, fit);
         if (namesDeals(words, row)) {
             for (int i = 0; i < opportunity.marketplace.deals.size() && !opportunity.work.isOutOfTime(); i++) {
@@ -143,7 +170,6 @@ public final class CampaignRules {
         } else if (opportunity.hasOpenAuction()) {
             tryAuction(Fit.NO_DEAL, openFloor, words, row, opportunity, fit);
         }
-        return fit.cpmNanoUsd > 0;
     }
 
     /** A deal's floor takes the place of the imp's, which still holds for a deal that states none. */

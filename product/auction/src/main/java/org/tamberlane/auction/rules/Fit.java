@@ -78,6 +78,11 @@ public final class Fit {
         return !priceIsAgreed && cpmNanoUsd < ceilingCpmNanoUsd;
     }
 
+    void setSize(long packed) {
+        width = Clauses.high(packed);
+        height = Clauses.low(packed);
+    }
+
     void setTerms(int dealPlace, long price, long floor, boolean isAgreed) {
         deal = dealPlace;
         cpmNanoUsd = price;

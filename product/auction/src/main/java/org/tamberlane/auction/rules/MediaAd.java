@@ -18,7 +18,7 @@ final class MediaAd {
     private static final int PROTOCOL = 2;
     private static final int BITRATE = 3;
     private static final int SKIPPABLE = 4;
-    private static final int SIZES = 5;
+    static final int SIZES = 5;
 
     /** The operand is the {@code linearity} of the players that it can't go in. */
     private static final int WRONG_LINEARITY = 6;
@@ -147,7 +147,7 @@ final class MediaAd {
 
     /** A player scales a larger video of its own shape down. The fit gets the smallest size that will do. */
     private static boolean fitsPlayer(long[] sizes, int from, int to, MediaSlot player, Fit fit) {
-        boolean anySize = player.width <= 0 || player.height <= 0;
+        boolean anySize = takesAnySize(player);
         for (int at = from; at < (anySize ? from + 1 : to); at++) {
             int width = Clauses.high(sizes[at]);
             int height = Clauses.low(sizes[at]);
@@ -159,6 +159,14 @@ final class MediaAd {
             }
         }
         return fit.width != 0;
+    }
+
+    static boolean takes(int width, int height, MediaSlot player) {
+        return takesAnySize(player) || scalesDown(width, height, player);
+    }
+
+    private static boolean takesAnySize(MediaSlot player) {
+        return player.width <= 0 || player.height <= 0;
     }
 
     private static boolean scalesDown(int width, int height, MediaSlot player) {

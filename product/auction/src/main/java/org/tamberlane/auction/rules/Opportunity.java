@@ -109,6 +109,15 @@ public final class Opportunity {
         return hasOwnSeats && traits.hasSeat(exchange, allowed);
     }
 
+    public boolean hasDealWithAgreedPrice() {
+        for (int i = 0; i < marketplace.deals.size(); i++) {
+            if (request.auctionType(marketplace.deals.get(i)) == Deal.FIXED_PRICE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean hasOpenDeal() {
         for (int i = 0; i < marketplace.deals.size(); i++) {
             Deal deal = marketplace.deals.get(i);
