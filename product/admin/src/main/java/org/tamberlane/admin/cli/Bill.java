@@ -37,7 +37,7 @@ final class Bill {
 
     private static final Pattern WORD = Pattern.compile("[\\w-]++");
 
-    /** Of those that start a remark. A bid's id is longer. */
+    /** Of those that make a heading, a label or a remark. A bid's id is longer. */
     private static final int LONGEST_WORD = 15;
 
     /**
@@ -142,6 +142,10 @@ final class Bill {
 
     /** Rows above the first header are titles, unless they could be charges. */
     private void take(List<String> cells) {
+        if (isBidId(cell(cells, ID))) {
+            add(cells);
+            return;
+        }
         List<String> folded = headingsIn(cells);
         if (folded.contains(ID)) {
             if (Collections.frequency(folded, ID) != 1 || Collections.frequency(folded, COST) != 1) {
@@ -168,9 +172,16 @@ final class Bill {
         String id = cell(cells, ID);
         String cost = cell(cells, COST);
         boolean adjoinsBids = number == lastBid + 1 || costs.isEmpty();
-        boolean mayBeBid = WORD.matcher(id).matches()
-                && (id.length() > LONGEST_WORD || (adjoinsBids && cells.size() == headings.size()));
+        boolean mayBeBid = isWord(id) && adjoinsBids && cells.size() == headings.size();
         return !mayBeBid && !Remarks.mayBeCost(cost) && !Remarks.mayHoldCharge(cells);
+    }
+
+    private static boolean isBidId(String cell) {
+        return cell.length() > LONGEST_WORD && isWord(cell);
+    }
+
+    private static boolean isWord(String cell) {
+        return WORD.matcher(cell).matches();
     }
 
     private String cell(List<String> cells, String heading) {
@@ -186,7 +197,8 @@ final class Bill {
         String id = FormulaGuard.remove(cell(cells, ID));
         Numbers.Amount amount = amount(FormulaGuard.remove(cell(cells, COST)));
         BigInteger cost = nanos(amount.number());
-        boolean isNamedTotal = (id.isEmpty() ? cells.stream() : Stream.of(id)).anyMatch(TotalLabel::namesTotal);
+        boolean isNamedTotal =
+                !isBidId(id) && (id.isEmpty() ? cells.stream() : Stream.of(id)).anyMatch(TotalLabel::namesTotal);
         if (isNamedTotal || id.isEmpty()) {
             requireOnlyTotal(cells, isNamedTotal);
             totals.add(new Total(number, isNamedTotal, cost, section));

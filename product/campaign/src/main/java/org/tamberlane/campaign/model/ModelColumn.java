@@ -48,11 +48,9 @@ public enum ModelColumn {
     /** The {@link #value} of a file's cell. A key that a spreadsheet has rewritten would match nothing, so it is refused. */
     String read(String cell) {
         String text = TextMarks.hasApostrophe(cell) ? cell.substring(1) : FormulaGuard.remove(cell);
-        boolean isFreeText = this == DEAL
-                || this == EXCHANGE
-                || (this == PROPERTY && !AS_LOGGED.matcher(text).matches());
+        boolean isFreeText = this == DEAL || this == EXCHANGE || this == PROPERTY;
         String damage = isFreeText && !FormulaGuard.isMarked(cell) ? Damage.ofKey(text) : null;
-        if (damage != null) {
+        if (damage != null && !(this == PROPERTY && AS_LOGGED.matcher(text).matches())) {
             throw new InvalidFieldException(
                     heading(), "'%.60s' %s, or write =\"ID\" if it is meant as it stands".formatted(text, damage));
         }
