@@ -1,4 +1,3 @@
-# Expected to fail: got a bid, but none once it offered
 """A creative with two sizes must bid in the size that its model allows, also when the imp offers the other one too.
 
 The control lists the creative's sizes in the other order.

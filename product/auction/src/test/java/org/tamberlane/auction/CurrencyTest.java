@@ -135,8 +135,7 @@ class CurrencyTest {
     private static Map<String, Integer> winners(Market market, String imp, int requests) {
         Map<String, Integer> wins = new HashMap<>();
         for (int i = 0; i < requests; i++) {
-            assertThat(market.bids(imp, "")).isTrue();
-            wins.merge(market.firstBid().get("cid").asText(), 1, Integer::sum);
+            wins.merge(market.answer(imp, ""), 1, Integer::sum);
         }
         return wins;
     }
