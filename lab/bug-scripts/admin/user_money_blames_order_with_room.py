@@ -1,4 +1,3 @@
-# Expected to fail: as beyond what its order's budget leaves it
 """`/money`, and so the console, must not say that an order withholds money which the order has free.
 
 The order has $200 a day, and each of its four campaigns $100. Nothing is bid. With --control there is one shard, not

@@ -1,4 +1,3 @@
-# Expected to fail: s after its bid got
 """A win that is refused because a restore lost its campaign must not be reported as past the horizon.
 
 The win is seconds old, and the horizon an hour. With --control the campaign is in the backup.

@@ -1,4 +1,3 @@
-# Expected to fail: which browsers discard
 """A `cookie_domain` that no browser would take from the pixel's host must be refused or warned of (RFC 6265, 5.3, step
 6).
 

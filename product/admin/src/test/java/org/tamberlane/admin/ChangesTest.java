@@ -35,6 +35,13 @@ class ChangesTest extends ApiTest {
                 .containsExactly(
                         "1 on-call id: null -> sale",
                         "1 on-call daily_budget: null -> 100.00",
+                        "1 on-call advertiser: null -> acme",
+                        "1 on-call status: null -> active",
+                        "1 on-call bid_cpm: null -> 2.50",
+                        "1 on-call pacing: null -> even",
+                        "1 on-call time_zone: null -> UTC",
+                        "1 on-call creatives: null -> "
+                                + api.get("/v1/campaigns/sale").json().get("creatives"),
                         "2 manager bid_cpm: 2.50 -> 3.00",
                         "3 on-call daily_budget: 100.00 -> 40.00",
                         "3 on-call status: active -> paused",
@@ -55,7 +62,7 @@ class ChangesTest extends ApiTest {
         CompletableFuture<List<String>> waiting = HeavyWork.toCompare(Long.MAX_VALUE)
                 .get(() -> {
                     var read = CompletableFuture.supplyAsync(() -> lines("?campaign=huge"), Thread::startVirtualThread);
-                    assertThat(lines("?campaign=sale")).hasSize(8);
+                    assertThat(lines("?campaign=sale")).hasSize(14);
                     assertThat(read.copy()).failsWithin(Duration.ofSeconds(2));
                     return read;
                 });
@@ -69,9 +76,32 @@ class ChangesTest extends ApiTest {
         api.patch("other", "{\"creatives\": " + before.replace("<b>ad</b>", "<i>ad</i>") + "}")
                 .expect(200);
 
-        JsonNode line = api.get("/v1/changes?field=creatives").expect(200).json();
+        JsonNode line = api.get("/v1/changes?campaign=other&field=creatives")
+                .expect(200)
+                .lines()
+                .getLast();
         assertThat(line.get("previous").asText()).isEqualTo(before);
         assertThat(line.get("value").asText()).contains("<i>ad</i>");
+    }
+
+    @Test
+    void aCreationKeepsItsSettingsThroughLaterEditsAndADeletion() {
+        ObjectNode campaign = TestApi.campaign("new").put("end_time", "2020-03-01T00:00:00Z");
+        campaign.putObject("targeting").putArray("countries").add("FRA");
+        campaign.putObject("seats").put("one", "7");
+        api.put(campaign).expect(201);
+        List<String> created = lines("?campaign=new");
+        assertThat(created).contains("1 on-call targeting.countries: null -> [\"FRA\"]");
+
+        api.patch("new", "{\"end_time\": null, \"seats\": null, \"targeting\": {\"countries\": null}}")
+                .expect(200);
+        api.patch("new", "{\"name\": \"New\", \"seats\": {\"two\": \"8\"}, \"bid_cpm\": 1}")
+                .expect(200);
+        api.patch("new", "{\"status\": \"archived\"}").expect(200);
+        api.call("DELETE", "/v1/campaigns/new", "").expect(204);
+
+        assertThat(lines("?campaign=new").stream().filter(line -> line.startsWith("1 ")))
+                .containsExactlyInAnyOrderElementsOf(created);
     }
 
     @Test
@@ -79,7 +109,7 @@ class ChangesTest extends ApiTest {
         assertThat(lines("?actor=manager")).containsExactly("2 manager bid_cpm: 2.50 -> 3.00");
         assertThat(lines("?field=targeting")).hasSize(1);
         assertThat(lines("?from=2020-01-05")).isEmpty();
-        assertThat(lines("?to=2020-01-04")).hasSize(10);
+        assertThat(lines("?to=2020-01-04")).hasSize(22);
         api.get("/v1/changes?campaign=absent").expect(404);
     }
 

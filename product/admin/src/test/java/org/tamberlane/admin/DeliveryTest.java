@@ -61,6 +61,25 @@ class DeliveryTest extends ApiTest {
     }
 
     @Test
+    void aBudgetUnderOneBidIsNotCalledSpent() {
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\", \"total_budget\": \"0.002\"}")
+                .expect(201);
+        api.patch("a", "{\"order\": \"o\", \"total_budget\": \"0.002\"}").expect(200);
+        assertThat(funnel().findValuesAsText("detail"))
+                .hasSize(2)
+                .allMatch(detail -> detail.endsWith(" is less than the cost of one bid."));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 100.00", "60, 60.00"})
+    void whatIsFreeCountsAnOrdersMoneyInAllShards(String ofOrder, String free) {
+        api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\", \"daily_budget\": " + ofOrder + "}")
+                .expect(201);
+        api.patch("a", "{\"order\": \"o\"}").expect(200);
+        assertThat(api.get("/v1/campaigns/a/money").text("free")).isEqualTo(free);
+    }
+
+    @Test
     void anOrdersCapNeedsAProfilesNodeToo() {
         api.call("PUT", "/v1/orders/o", """
                 {"advertiser": "acme", "frequency_caps": [{"impressions": 3, "per": "24h"}]}""").expect(201);

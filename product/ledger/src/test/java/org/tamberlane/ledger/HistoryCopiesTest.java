@@ -44,7 +44,12 @@ class HistoryCopiesTest {
                 fleet.json(ALL[edit % ALL.length], "PUT", "/v1/campaigns/sale", campaign(edit));
             }
             List<JsonNode> changes = changes(fleet, "a");
-            assertThat(changes).hasSize(2 * EDITS);
+            assertThat(changes)
+                    .filteredOn(line -> line.get("version").asInt() > 1)
+                    .hasSize(2 * (EDITS - 1));
+            assertThat(changes)
+                    .filteredOn(line -> line.get("version").asInt() == 1)
+                    .hasSize(8);
             assertThat(changes(fleet, "b")).isEqualTo(changes);
 
             byte[] sound = Files.readAllBytes(file(fleet, "b"));

@@ -27,6 +27,13 @@ public record Difference(
         return found;
     }
 
+    /** Every field of a campaign's JSON, named as an edit of it would be. */
+    public static List<Difference> ofCreation(JsonNode campaign) {
+        List<Difference> found = new ArrayList<>();
+        compare("", Json.MAPPER.createObjectNode().set("targeting", Json.MAPPER.createObjectNode()), campaign, found);
+        return found;
+    }
+
     /** A creation has no group before it, and sets every field. */
     public static List<Difference> between(@Nullable Group before, Group after) {
         List<Difference> found = new ArrayList<>();

@@ -128,7 +128,7 @@ public final class SpendCommand extends AdminCommand implements Subcommand {
         }
         for (JsonNode refused : client.getRows(AdminClient.path("/v1/refused-notices", "from", from, "to", to))) {
             out.printf(
-                    "Refused past the horizon: %s notices from %s on %s%n",
+                    "Refused in the whole fleet, as past the horizon or lost in a restore: %s notices from %s on %s%n",
                     refused.path("notices"),
                     refused.path("exchange").asText(),
                     refused.path("day").asText());

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.admin.shard.Shards;
@@ -25,8 +26,9 @@ import org.tamberlane.campaign.json.Json;
  * @param group whose budget it is, or null for the campaign's own
  * @param unspent what no win has taken
  * @param unbid the part of that which no open bid holds
+ * @param unleased the part of that which no region holds
  */
-record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long unspent, long unbid) {
+record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long unspent, long unbid, long unleased) {
 
     /** The campaign's own come first. */
     static List<BudgetLeft> over(Situation situation, Shards shards) {
@@ -78,6 +80,18 @@ record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long un
         }
     }
 
+    /** What the campaign could still be granted. A shard's share of a group's budget is no limit, since shares follow the need. */
+    static long freeNanoUsd(Situation situation, List<BudgetLeft> budgets) {
+        long inShard = situation.standing().freeNanoUsd();
+        OptionalLong ofGroups = budgets.stream()
+                .filter(budget -> budget.group != null)
+                .mapToLong(BudgetLeft::unleased)
+                .min();
+        return ofGroups.isEmpty() || !situation.waitingGroups().isEmpty()
+                ? inShard
+                : Math.max(inShard, Math.min(situation.ownFreeNanoUsd(), ofGroups.getAsLong()));
+    }
+
     String field() {
         return isDaily ? "daily_budget" : "total_budget";
     }
@@ -94,13 +108,14 @@ record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long un
         return Stream.of(true, false)
                 .flatMap(isDaily -> Stream.ofNullable(isDaily ? daily : total)
                         .map(Money::nanoUsd)
-                        .map(amount -> new BudgetLeft(group, isDaily, amount, amount, amount)))
+                        .map(amount -> new BudgetLeft(group, isDaily, amount, amount, amount, amount)))
                 .toList();
     }
 
     private BudgetLeft less(List<CampaignBook> campaigns, int epochDay) {
         long stillUnspent = unspent;
         long stillUnbid = unbid;
+        long stillUnleased = unleased;
         for (CampaignBook book : campaigns) {
             Budget budget = book.budget();
             long billed = isDaily ? 0 : budget.lifetimeChargedNanoUsd() + budget.lifetimeLateWriteOffsNanoUsd();
@@ -113,7 +128,8 @@ record BudgetLeft(@Nullable GroupId group, boolean isDaily, long amount, long un
             }
             stillUnspent = Math.max(0, stillUnspent - billed);
             stillUnbid = Math.max(0, stillUnbid - billed - Math.max(0, held - book.leasedNanoUsd()));
+            stillUnleased = Math.max(0, stillUnleased - billed - held);
         }
-        return new BudgetLeft(group, isDaily, amount, stillUnspent, stillUnbid);
+        return new BudgetLeft(group, isDaily, amount, stillUnspent, stillUnbid, stillUnleased);
     }
 }

@@ -105,6 +105,7 @@ public record DeliveryRoutes(
     private void money(Call call) throws IOException {
         Situation situation = situation(call);
         Standing standing = situation.standing();
+        List<BudgetLeft> budgets = budgets(call, situation);
         ObjectNode json = heading(situation)
                 .put("time", time(situation.wallMillis()))
                 .put("day_start", time(standing.dayStartMillis()))
@@ -115,7 +116,7 @@ public record DeliveryRoutes(
                 .put("written_off", Money.format(situation.writtenOffNanoUsd()))
                 .put("awaiting_outcome", Money.format(standing.awaitingNanoUsd()))
                 .put("held_long", Money.format(situation.heldLongNanoUsd()))
-                .put("free", Money.format(standing.freeNanoUsd()))
+                .put("free", Money.format(BudgetLeft.freeNanoUsd(situation, budgets)))
                 .put("own_free", Money.format(situation.ownFreeNanoUsd()))
                 .put("refused", Money.format(standing.refused().nanoUsd()))
                 .put("refused_earlier", Money.format(standing.refused().earlierNanoUsd()))
@@ -130,7 +131,7 @@ public record DeliveryRoutes(
         ObjectNode leased = json.putObject("leased");
         standing.leasedNanoUsdByRegion().forEach((region, nanoUsd) -> leased.put(region, Money.format(nanoUsd)));
         BiddingHours hours = situation.hours();
-        Shortfall.of(situation, hours, budgets(call, situation)).ifPresent(shortfall -> shortfall.writeTo(json));
+        Shortfall.of(situation, hours, budgets).ifPresent(shortfall -> shortfall.writeTo(json));
         ArrayNode points = json.putArray("plan");
         long from = situation.money().openedMillis();
         long to = situation.allHours().endMillis();

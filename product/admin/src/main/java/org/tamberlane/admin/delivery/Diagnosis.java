@@ -189,7 +189,8 @@ final class Diagnosis {
                 obstacles.add(
                         budget.unspent() < bidNanoUsd
                                 ? new Obstacle(
-                                        code(budget.group(), budget.field() + "_spent"), "The " + name + " is spent.")
+                                        code(budget.group(), budget.field() + "_spent"),
+                                        "The " + name + exhaustion(budget.unspent() < budget.amount()))
                                 : new Obstacle(
                                         code(budget.group(), "budget_held"),
                                         "The rest of the " + name + " is held for bids that may yet win."));
@@ -202,7 +203,8 @@ final class Diagnosis {
                                 .compareTo(BigInteger.valueOf(
                                         campaign.totalBudget().nanoUsd() - bidNanoUsd))
                         > 0) {
-            obstacles.add(new Obstacle("total_budget_spent", "Its total budget is spent."));
+            boolean isUsed = standing.lifetimeChargedNanoUsd().signum() > 0;
+            obstacles.add(new Obstacle("total_budget_spent", "Its total budget" + exhaustion(isUsed)));
         } else if (standing.budgetNanoUsd() - standing.chargedNanoUsd() < bidNanoUsd) {
             obstacles.add(new Obstacle("daily_budget_spent", "Today's budget is spent."));
         } else if (standing.spentByWriteOffs()) {
@@ -224,6 +226,11 @@ final class Diagnosis {
                                                     : " Of that, $%s is for long billing windows, and comes back early only if the exchange reports its losses."
                                                             .formatted(Money.format(situation.heldLongNanoUsd())))));
         }
+    }
+
+    /** Ends a sentence about a budget that has no room for a bid. */
+    private static String exhaustion(boolean isUsed) {
+        return isUsed ? " is spent." : " is less than the cost of one bid.";
     }
 
     private void checkBlocks(String list, Set<String> wanted, Set<String> blocked) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,7 @@ public record ChangeRoutes(Shards shards) {
         Iterator<Iterable<GroupChanges.Change>> ofGroups = groupChanges(call).iterator();
         Table all = send(call, WHAT, (campaign, change, table) -> {
             if (onlyActor.map(change.actor()::equals).orElse(true)) {
-                for (FieldChange field : FieldChange.of(campaign, change)) {
+                for (FieldChange field : fieldsOf(campaign, change)) {
                     if (call.advertisers().maySee(field.name())
                             && onlyField.map(field::isWithin).orElse(true)) {
                         begin(campaign, change, table)
@@ -86,6 +87,16 @@ public record ChangeRoutes(Shards shards) {
             }
         }
         all.finish();
+    }
+
+    private List<FieldChange> fieldsOf(String campaign, CampaignChange change) {
+        List<FieldChange> fields = new ArrayList<>(FieldChange.of(campaign, change));
+        if (change.isCreation()) {
+            shards.of(campaign)
+                    .read(books -> Creation.read(books, campaign))
+                    .ifPresent(creation -> fields.addAll(creation.fields()));
+        }
+        return fields;
     }
 
     /** Every turn reaches the first shard. */

@@ -23,7 +23,7 @@ import org.tamberlane.campaign.json.Json;
  */
 record FieldChange(
         String name, @Nullable String previous, @Nullable String value) {
-    /** A creation sets every field, so it is shown only as the campaign's getting its id, and its budgets. */
+    /** Of a creation these are the id and the budgets, and {@link Creation} has the rest. */
     static List<FieldChange> of(String campaign, CampaignChange change) {
         List<FieldChange> fields = new ArrayList<>();
         if (change.isCreation()) {
@@ -39,21 +39,29 @@ record FieldChange(
             addAmount("stated.daily_budget" + day, null, stated.budgets().dailyNanoUsd(), fields);
             addAmount("stated.total_budget" + day, null, stated.budgets().totalNanoUsd(), fields);
         }
-        if (!change.others().isEmpty()) {
-            Settings from = change.others().getFirst();
-            Settings to = change.others().getLast();
-            HeavyWork.toCompare((long) from.offer().length + to.offer().length)
-                    .run(() -> Difference.between(from.toCampaign(), to.toCampaign())
-                            .forEach(each ->
-                                    fields.add(new FieldChange(each.field(), text(each.from()), text(each.to())))));
-        }
+        differences(change).forEach(each -> fields.add(of(each)));
         return fields;
+    }
+
+    /** In all but the budgets. */
+    static List<Difference> differences(CampaignChange change) {
+        if (change.others().isEmpty()) {
+            return List.of();
+        }
+        Settings from = change.others().getFirst();
+        Settings to = change.others().getLast();
+        return HeavyWork.toCompare((long) from.offer().length + to.offer().length)
+                .get(() -> Difference.between(from.toCampaign(), to.toCampaign()));
     }
 
     static List<FieldChange> of(GroupChanges.Change change) {
         return Difference.between(change.before(), change.after()).stream()
-                .map(each -> new FieldChange(each.field(), text(each.from()), text(each.to())))
+                .map(FieldChange::of)
                 .toList();
+    }
+
+    static FieldChange of(Difference difference) {
+        return new FieldChange(difference.field(), text(difference.from()), text(difference.to()));
     }
 
     static FieldChange of(Turn turn) {

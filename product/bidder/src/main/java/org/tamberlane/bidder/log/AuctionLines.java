@@ -252,7 +252,8 @@ public final class AuctionLines {
 
     private void startOutcome(String event, NoticeFields bid) {
         line.clear();
-        writeBidId(start(event, log.exchangeOf(bid).name(), System.currentTimeMillis(), line));
+        String inFleet = log.exchangeOf(bid).name();
+        writeBidId(start(event, inFleet.isEmpty() ? bid.exchange() : inFleet, System.currentTimeMillis(), line));
     }
 
     private JsonOutput start(String event, String exchange, long wallMillis, JsonOutput out) {

@@ -26,7 +26,7 @@ import org.tamberlane.http.framing.Answer;
 /** Takes one thread's win and loss notices, and answers each once the ledger has. */
 public final class NoticeEndpoint {
     private static final Answer NOT_OURS = Answer.error(403, "not a token of ours");
-    private static final Answer GONE = Answer.error(410, "the bid is past the horizon");
+    private static final Answer GONE = Answer.error(410, "the bid is past the horizon, or a restore lost its campaign");
     private static final Answer SPOOLED = Answer.error(503, "not yet saved; try again");
     private static final Answer UNSAVED = Answer.error(503, "not saved; try again");
 

@@ -18,10 +18,13 @@ import org.tamberlane.auction.NoBidReason;
 import org.tamberlane.auction.codec.OpenRtbDecoder;
 import org.tamberlane.auction.json.JsonOutput;
 import org.tamberlane.auction.request.BidRequest;
+import org.tamberlane.bidder.url.Target;
 import org.tamberlane.campaign.Factor;
 import org.tamberlane.campaign.Rates;
 import org.tamberlane.campaign.json.Json;
 import org.tamberlane.campaign.model.ModelFile;
+import org.tamberlane.escrow.message.Notice;
+import org.tamberlane.escrow.message.NoticeFields;
 import org.tamberlane.node.config.AuctionLogConfig;
 
 class AuctionLinesTest {
@@ -75,6 +78,17 @@ class AuctionLinesTest {
         String csv = logged.stream().map("\"%s\",0.5\n"::formatted).collect(joining("", "property,factor\n", ""));
         assertThat(ModelFile.read(new ByteArrayInputStream(csv.getBytes(UTF_8)), Factor.parse("1")))
                 .isNotEmpty();
+    }
+
+    @Test
+    void aWinNamesAnExchangeThatHasLeftTheFleetFile() {
+        NoticeFields win = new NoticeFields().setOutcome(Notice.Kind.WIN, 1, 0, 0);
+        win.exchangeText().set("former");
+        lines.notice(win, Target.parse("/win/token?price=2"));
+        assertThat(Json.parseObject(buffer.take().toString().strip())
+                        .path("exchange")
+                        .asText())
+                .isEqualTo("former");
     }
 
     private String property(String object, String field, String name) {

@@ -132,6 +132,12 @@ public final class CampaignHistory {
                 .iterator();
     }
 
+    /** The changes that are on record with all their settings, newest first. */
+    public Iterable<CampaignChange> changesBackwards(LocalDate from, LocalDate to) {
+        LongList logged = changes.find(log, firstShown, from, to, changesAreInOrder);
+        return () -> logged.reversed().stream().map(this::change).iterator();
+    }
+
     private CampaignChange change(long address) {
         return Chain.readRecord(log, address, CampaignChange::read);
     }

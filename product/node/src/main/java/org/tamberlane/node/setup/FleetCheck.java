@@ -60,6 +60,7 @@ final class FleetCheck {
             }
         }
         weighLayout();
+        warnings.addAll(CookieCheck.warnings(fleet));
         fleet.ledgers().stream()
                 .filter(fleet::exposesAdminTokens)
                 .findFirst()

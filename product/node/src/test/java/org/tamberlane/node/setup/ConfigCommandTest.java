@@ -111,6 +111,18 @@ class ConfigCommandTest {
     }
 
     @Test
+    void warnsOfACookieThatBrowsersWouldDiscard() throws IOException {
+        String plain = Files.readString(file);
+        assertThat(run("check")).doesNotContain("cookie_domain");
+        Files.writeString(file, plain + "\ncookie_domain: .Notices.example.com\n");
+        assertThat(run("check")).doesNotContain("cookie_domain");
+        Files.writeString(file, plain + "\ncookie_domain: otices.example.com\n");
+        assertThat(run("check")).contains("warning: cookie_domain: otices.example.com does not cover us-east.notices");
+        Files.writeString(file, plain + "\ncookie_domain: co.uk\n");
+        assertThat(run("check")).contains("warning: cookie_domain: co.uk is a public suffix");
+    }
+
+    @Test
     void warnsOfAdminTokensInClearOffLoopback() throws IOException {
         TestFleet.edit(file, TestFleet.ADMIN_HTTPS, "");
         assertThat(run("check")).contains("warning: admin_https: ", "--admin-plain-http");
