@@ -65,7 +65,7 @@ class DeliveryTest extends ApiTest {
         api.call("PUT", "/v1/orders/o", "{\"advertiser\": \"acme\", \"total_budget\": \"0.002\"}")
                 .expect(201);
         api.patch("a", "{\"order\": \"o\", \"total_budget\": \"0.002\"}").expect(200);
-        assertThat(funnel().findValuesAsText("detail"))
+        assertThat(funnel().get("problems").findValuesAsText("detail"))
                 .hasSize(2)
                 .allMatch(detail -> detail.endsWith(" is less than the cost of one bid."));
     }
