@@ -1,4 +1,3 @@
-# Expected to fail: rows, a restarted bidder was
 """A bidder must start in seconds beside 1,000 small models, a tenth of the names that docs/prices.md allows.
 
 The control has the same 10,000 rows in one model.

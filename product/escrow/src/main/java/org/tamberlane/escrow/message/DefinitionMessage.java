@@ -87,7 +87,7 @@ public sealed interface DefinitionMessage extends Message {
         }
     }
 
-    /** Down: that piece, or none if the sender does not have it yet. */
+    /** Down: that piece and any small ones after it, or none if the sender does not have it yet. */
     record NextPiece(int shard, long after, List<ModelPiece> pieces) implements DefinitionMessage {
         @Override
         public MessageType type() {

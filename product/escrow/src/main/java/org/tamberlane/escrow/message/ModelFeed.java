@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * definitions, so that no edit waits behind a model.
  */
 public final class ModelFeed {
+    /** About what a piece's numbers take on a link. */
+    private static final int HEAD_BYTES = 16;
+
     private final NavigableMap<Long, ModelPiece> bySequence = new TreeMap<>();
     private final Map<String, List<ModelPiece>> byName = new HashMap<>();
 
@@ -27,9 +30,17 @@ public final class ModelFeed {
         return pieces.size() == piece.count() ? List.copyOf(pieces) : List.of();
     }
 
+    /** The next piece, and as many after it as make no more than a full one together. */
     public DefinitionMessage.NextPiece answer(DefinitionMessage.FetchPiece fetch) {
-        Map.Entry<Long, ModelPiece> next = bySequence.higherEntry(fetch.after());
-        return new DefinitionMessage.NextPiece(
-                fetch.shard(), fetch.after(), next == null ? List.of() : List.of(next.getValue()));
+        List<ModelPiece> page = new ArrayList<>();
+        long bytes = 0;
+        for (ModelPiece piece : bySequence.tailMap(fetch.after(), false).values()) {
+            bytes += HEAD_BYTES + piece.name().length() + piece.bytes().length;
+            if (bytes > ModelPiece.MOST_BYTES && !page.isEmpty()) {
+                break;
+            }
+            page.add(piece);
+        }
+        return new DefinitionMessage.NextPiece(fetch.shard(), fetch.after(), page);
     }
 }
