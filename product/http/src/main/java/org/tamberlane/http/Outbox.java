@@ -167,8 +167,8 @@ final class Outbox {
         return true;
     }
 
-    private static void warnIfStalled(long overrunNanos) {
-        if (overrunNanos > STALL_NANOS) {
+    private void warnIfStalled(long overrunNanos) {
+        if (overrunNanos > STALL_NANOS && !handler.isRehearsal()) {
             LOG.warn(
                     "A bid may have left up to {} microseconds after its last moment: the thread stalled while sending it",
                     overrunNanos / 1000);

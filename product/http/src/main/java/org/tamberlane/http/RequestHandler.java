@@ -37,6 +37,11 @@ public interface RequestHandler {
     /** Hears what became of a response with a deadline. {@code maybeSent} is false only if the client will never get it. */
     void settle(int tag, boolean maybeSent);
 
+    /** Whether its clients are made up, so that a response that leaves late is worth no warning. */
+    default boolean isRehearsal() {
+        return false;
+    }
+
     /** Resumes the postponed requests whose wait is over. Returns the most nanoseconds until it must be called again. */
     default long tend(Postponed postponed) {
         return Long.MAX_VALUE;

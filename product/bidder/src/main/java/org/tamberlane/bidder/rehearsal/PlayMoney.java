@@ -99,6 +99,13 @@ public final class PlayMoney {
         list(++lastSequence, campaign, revision, bidNanoUsd);
     }
 
+    /** Moves every other campaign's price by a little, so that some that were equal are now nearly so. */
+    void editPrices() {
+        for (int campaign = 0; campaign < offers.size(); campaign += 2) {
+            reprice(campaign, offers.get(campaign).bidCostNanoUsd() + 1 + lastSequence % 7);
+        }
+    }
+
     private void list(long sequence, int campaign, long revision, long bidNanoUsd) {
         long gross = Fees.grossNanoUsd(offers.get(campaign).pricing().fees().packed(), bidNanoUsd, Fees.ONE_IMPRESSION);
         listings.add(new Listing(

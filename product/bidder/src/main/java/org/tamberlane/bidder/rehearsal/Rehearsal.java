@@ -56,8 +56,8 @@ import org.tamberlane.status.MatchCounts;
  * Its listener, keys, campaigns, money and metrics are all its own, so nothing that it does can reach the ledger.
  *
  * <p>The compiler leaves out each branch that it has not seen taken, and starts again when one is. So the requests and
- * campaigns vary widely, campaigns are edited and run dry, and the play has several acts, each on a new listener: what a thread or connection does only
- * on its first request is then seen too.
+ * campaigns vary widely, campaigns are edited, repriced and run dry, the index lags, and the play has several acts,
+ * each on a new listener: what a thread or connection does only on its first request is then seen too.
  */
 public final class Rehearsal {
     private static final int CAMPAIGNS = 600;
@@ -79,6 +79,9 @@ public final class Rehearsal {
     /** More than the default tmax, so that most requests are too late. */
     private static final Duration HURRIED_ALLOWANCE = Duration.ofSeconds(1);
 
+    /** Longer than the index may bid at an old price. */
+    private static final Duration INDEX_LAG = Duration.ofMillis(200);
+
     /** How many requests got a bid, and how many notices a receipt. */
     public record Result(int bids, int receipts) {}
 
@@ -98,6 +101,7 @@ public final class Rehearsal {
     private final List<byte[]> script = new ArrayList<>();
     private final PlayLedger ledger = new PlayLedger();
     private int sent;
+    private long indexAtNanos = System.nanoTime();
 
     Rehearsal(Template request, BooleanSupplier enough, boolean kernelGuard, @Nullable HttpsFiles https)
             throws IOException {
@@ -151,6 +155,12 @@ public final class Rehearsal {
     private int playAct(int untilSent, int leastBids) throws IOException {
         try (HttpListener listener = listen();
                 var exchange = connect(listener)) {
+            // The first act is for loading the campaigns.
+            if (sent > 0) {
+                index();
+                money.editPrices();
+                indexAtNanos = System.nanoTime() + INDEX_LAG.toNanos();
+            }
             while (sent < untilSent && (exchange.bids() < leastBids || !enough.getAsBoolean())) {
                 if (random.nextInt(ROUNDS_PER_EDIT) == 0) {
                     random.ints(CAMPAIGNS_PER_EDIT, 0, CAMPAIGNS).forEach(money::edit);
@@ -174,7 +184,9 @@ public final class Rehearsal {
         money.step(Stops.NONE);
         exchange.playRound(1 + random.nextInt(PlayExchange.CONNECTIONS), () -> script.get(sent++ % script.size()));
         ledger.step();
-        index();
+        if (System.nanoTime() - indexAtNanos >= 0) {
+            index();
+        }
         return sent;
     }
 
@@ -219,12 +231,13 @@ public final class Rehearsal {
                         Duration.ofDays(1),
                         kernelGuard),
                 answers -> new Router(
-                        new CurrentSettings(settings),
-                        new BidEndpoint(parts, 0),
-                        List.of(ledger.committer()),
-                        Keeper.NONE,
-                        answers,
-                        meters));
+                                new CurrentSettings(settings),
+                                new BidEndpoint(parts, 0),
+                                List.of(ledger.committer()),
+                                Keeper.NONE,
+                                answers,
+                                meters)
+                        .forRehearsal());
     }
 
     private Exchange exchange(String name, boolean finalLosses, Duration allowance) {

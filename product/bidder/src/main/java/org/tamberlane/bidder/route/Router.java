@@ -74,6 +74,7 @@ public final class Router implements RequestHandler {
     private Pages pages = Pages.IDLE;
     private Settings settings;
     private NoticeUrls urls;
+    private boolean isRehearsal;
 
     public Router(
             Supplier<Settings> latestSettings,
@@ -98,6 +99,17 @@ public final class Router implements RequestHandler {
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
         settings.exchangesByName().keySet().forEach(this::metersFor);
+    }
+
+    /** Before its first request. */
+    public Router forRehearsal() {
+        isRehearsal = true;
+        return this;
+    }
+
+    @Override
+    public boolean isRehearsal() {
+        return isRehearsal;
     }
 
     /** Before its first request. */
