@@ -1,4 +1,5 @@
 import io
+import math
 import os
 import random
 import tempfile
@@ -9,18 +10,21 @@ from pathlib import Path
 
 from .jobs import LOGS, Job, TestClass
 from .outcomes import outcome, summarize
-from .schedule import Schedule
+from .schedule import AFTER_MIDNIGHT_S, Schedule
 from .times import Time, Times
 
 
-def play(jobs, times, processors, takes=None):
+def play(jobs, times, processors, takes=None, midnight=math.inf):
     """Each job's start, end and processors."""
-    schedule, now, runs, running = Schedule(jobs, times, list(range(processors))), 0, {}, set()
+    schedule, now, runs, running = Schedule(jobs, times, list(range(processors)), midnight), 0, {}, set()
     while not schedule.is_done:
         for job, taken in schedule.starts(now):
             runs[job] = now, now + (takes or times).of(job).seconds, set(taken)
             running.add(job)
-        ended = min(running, key=lambda job: (runs[job][1], job.name))
+        ended = min(running, key=lambda job: (runs[job][1], job.name), default=None)
+        if now < (new_day := midnight + AFTER_MIDNIGHT_S) < (runs[ended][1] if ended else math.inf):
+            now = new_day
+            continue
         now = runs[ended][1]
         running.remove(ended)
         schedule.end(ended)
@@ -43,6 +47,12 @@ class ScheduleTest(unittest.TestCase):
             for one, other in combinations(jobs, 2):
                 if (one.is_timed or other.is_timed) and runs[one][0] < runs[other][1] and runs[other][0] < runs[one][1]:
                     self.assertFalse(runs[one][2] & runs[other][2], seed)
+
+    def test_no_timed_job_runs_through_midnight_and_those_that_end_before_it_go_first(self):
+        seconds = {"long": 300, "short": 40, "shorter": 30}
+        jobs = [Job(name, ()) for name in seconds]
+        runs = play(jobs, Times({name: Time(each, 0) for name, each in seconds.items()}), 4, midnight=80)
+        self.assertEqual([runs[job][0] for job in jobs], [85, 0, 385])
 
     def test_only_a_job_that_delays_no_longer_one_passes_it(self):
         wanted = {"first": (100, 10), "second": (100, 10), "third": (100, 10), "waits": (90, 12), "short": (50, 2)}
