@@ -1,4 +1,4 @@
-# Expected to fail: the term rose by \d+, and \d+ requests found no permit
+# Expected to fail: the term rose by 1?\d, and \d+ requests found no permit
 # Processors: 4
 """L24, R22: a ledger that is starved of processor time keeps its leader, and the bidders keep their permits.
 

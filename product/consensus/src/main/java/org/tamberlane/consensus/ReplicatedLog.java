@@ -199,6 +199,11 @@ public final class ReplicatedLog<R> {
         return guard.overdueSilence();
     }
 
+    /** Whether this node has lately been short of processor time. */
+    public boolean isStrained() {
+        return guard.isStrained();
+    }
+
     /** Takes nothing from a term's leader for a while. */
     public void shun(long term, Duration time) {
         guard.shun(term, time);

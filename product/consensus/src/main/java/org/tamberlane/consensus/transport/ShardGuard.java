@@ -216,6 +216,10 @@ public final class ShardGuard {
         return leaderSilence().minus(strain.slack());
     }
 
+    public boolean isStrained() {
+        return strain.slack().isPositive();
+    }
+
     boolean lacksLeader() {
         return !division.getInfo().isLeader()
                 && leaderSilence().toMillis() >= division.properties().minRpcTimeoutMs();

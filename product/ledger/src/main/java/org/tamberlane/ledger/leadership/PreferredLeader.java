@@ -106,6 +106,9 @@ public final class PreferredLeader {
             if (choice != null) {
                 patience.hear(choice.number());
                 place = placeInLine(choice.region());
+                if (shard.log().isStrained()) {
+                    patience.hearOfStrain(choice);
+                }
             }
             if (patience.hasRunOut(place, shard.log().lastWrite())) {
                 ask();
@@ -176,6 +179,13 @@ public final class PreferredLeader {
                 waited = 0;
             }
             choice = number;
+        }
+
+        /** A starved node takes seconds to take office, which costs permits. Only an operator's choice is worth that. */
+        void hearOfStrain(Choice present) {
+            if (present.region().isEmpty() && checks > 1) {
+                waited = 0;
+            }
         }
 
         /** @param place this node's among those that should lead, or negative */

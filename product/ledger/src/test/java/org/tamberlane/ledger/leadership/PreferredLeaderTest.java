@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tamberlane.books.state.LeaderRegion.Choice;
 import org.tamberlane.node.config.LedgerConfig;
 
 class PreferredLeaderTest {
@@ -34,6 +35,27 @@ class PreferredLeaderTest {
 
         assertThat(patience.hasRunOut(0, Duration.ofMillis(5))).isTrue();
         assertThat(patience.hasRunOut(0, Duration.ofMillis(5))).isFalse();
+    }
+
+    @Test
+    void aStarvedNodeAsksOnlyAfterACalmSpell() {
+        var patience = new PreferredLeader.Patience();
+        for (int check = 0; check < 100; check++) {
+            patience.hearOfStrain(Choice.NONE);
+            assertThat(patience.hasRunOut(0, Duration.ZERO)).isFalse();
+        }
+        patience.hearOfStrain(Choice.NONE);
+
+        assertThat(checksUntilItAsks(patience, 0)).isEqualTo(30);
+    }
+
+    @Test
+    void strainDoesNotHoldUpAnOperatorsChoice() {
+        var patience = new PreferredLeader.Patience();
+        assertThat(patience.hasRunOut(0, Duration.ZERO)).isFalse();
+        patience.hearOfStrain(new Choice("east", 1));
+
+        assertThat(checksUntilItAsks(patience, 0)).isEqualTo(29);
     }
 
     @Test
