@@ -47,3 +47,34 @@ A reviewer, also a model, read that since the vote is saved on another thread, e
 
 We had read that from about 0.6 s a sync two nodes stand, and the winner may not last. `ledger_slower_syncs_keep_no_leader` counts the winners for 20 s. Five runs at 0.5 to 0.7 s each had just one, after up to three terms, so that is neither shown nor ruled out.
 It does show the lapsing votes: at 1 s nobody wins, and it is expected to fail. With regions apart, one run at 0.7 s had no leader in 30 s, and two at 0.6 s had one in under 4 s. We tried no fix then, as the gate relies on a vote's lifetime. Candidates now [ask twice](time-limits.md#elections-on-slow-disks).
+
+## A round interrupted the sync that would have lengthened it
+
+**How it showed.** CI failed once on cfa92099, where `ledger_slower_syncs_keep_no_leader` had no winner in 20 s. That run left no logs, and ten runs of ours did not repeat it. But none of them won its first round, and the slowest needed four.
+
+**Causes.** We first suspected that the new storage code had added a sync, and then that two candidates kept splitting. Neither showed: 41699ed1 was as slow, and each log that we read had one candidate.
+
+- Rounds were sized by the last sync of the log's folder. A candidate draws its round before that sync, and the round's end interrupts it, so it was not even timed. A round of 0.6 to 0.9 s thus never learned of syncs of 1 s. Only the [back-off](#a-ledger-went-through-a-term-a-second-without-a-leader) ended that, by chance, as it raises just the longest draw.
+- A voter that was asked again synced its folder again, because a sync within 50 ms of a change proves nothing about the next change. That took 1 s of the vote's 1.5 s.
+- A vote's call had 3 s, whatever the round. That is two syncs of 1.5 s, or three of 1 s at a voter that has just saved the term. This and the next are from reading.
+- A voter's time-out may be drawn before it knows its disk to be slow, and it could then stand during the election that it had just voted in.
+
+**Fix.** Until a vote's folder is synced, the time that its file took stands in. `PromiseFiles` knows which vote a sync has covered, so each costs one. A vote's call gets the shortest round on top of its 3 s. A replica with a slow disk asks for no pre-vote within the shortest time-out of its last vote. Votes lapse as before, so the gate's argument is unchanged.
+
+**Tests.** Three of `PromiseFilesTest`'s failed first. The last two causes have no test of their own. These are the seconds from the kill to the one winner, mostly with two clusters on four processors.
+
+| A sync, in s | 41699ed1 | cfa92099 | Now | Now, with five nodes in four regions |
+|---|---|---|---|---|
+| Not slowed | | 0.18, 0.18, 0.19 | 0.18, 0.19, 0.19 | |
+| 0.4 | | | 1.4, 1.5 | |
+| 0.7 | | | 2.3, 2.3 | |
+| 1 | 6.5, 7.0, 7.7, 7.9, 8.5 | 6.4, 6.7, 7.1, 8.3, 10.4 | 3.2 to 3.4 in eight runs | 3.5, 4.3 |
+| 1.5 | | | 4.7 to 6.3 in six runs | 5.0, 5.0 |
+| 2 | | | 8.0, 8.1 | |
+| 2.5 | | | 9.9 | |
+
+Each election of three nodes now took one term.
+
+**Cost.** One slow save of a vote, and not two slow syncs, now makes a candidate ask twice and draw a long round. That costs a round trip, or up to 6 s if the voters are silent.
+
+**Still open.** Rounds grow by 6 s at most. A candidate with a quick disk among slow voters does not ask twice, and we did not try that mix.

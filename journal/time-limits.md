@@ -138,7 +138,7 @@ Every vote that counts still answers a request that left within its lifetime, so
 Rounds must be long enough too, and stretching only the longest left most of them too short. Ratis reads the two bounds apart, so each thread now gets for the longest the stretch that it read for the shortest.
 
 With four regions, three nodes left and syncs of 1, 0.7 and 1 s, there was one winner each time, after 6.5, 7.0 and 7.4 s, and a pause then took 1.4 to 2.4 s. At 1 s, 3ed93135 had none in 30 s.
-The second answer may need one more sync, so by our reading the limit is now about 1.3 s. A candidate with a quick disk among slow voters does not ask twice, and we did not try that mix.
+The second answer may need one more sync, so by our reading the limit was then about 1.3 s. It has [since risen](bug-slow-syncs-elect-nobody.md#a-round-interrupted-the-sync-that-would-have-lengthened-it). A candidate with a quick disk among slow voters does not ask twice, and we did not try that mix.
 
 Equally slow disks also made a leader give up its shard, since they sync out of step and its own trailed for four samples. The others must now also get ahead three times meanwhile, which equal disks can't.
 
