@@ -1,6 +1,6 @@
 # One rule for overload
 
-**Today** a turn serves 256 requests, less one for each that is queued beyond 256, and refuses the rest. Refusals may take 56% of any second. Once they have, the rest is withheld for a second (`Shedding`). This replaces [the first form](#the-first-form), which had replaced the three states of [shorter-queues.md](shorter-queues.md).
+[A later change](overload-in-time.md) withholds later and shortens the queue. **Before it,** a turn served 256 requests, less one for each that is queued beyond 256, and refused the rest. Refusals could take 56% of any second, and the rest was then withheld for a second (`Shedding`). This replaced [the first form](#the-first-form), which had replaced the three states of [shorter-queues.md](shorter-queues.md).
 
 ## What was wrong with the first form
 
