@@ -1,4 +1,3 @@
-# Expected to fail: users whose pixel got 204 get a bid from the campaign that blocks them
 # Options: --kill
 """As stop_on_small_disk_lifts_block, but the bidder is killed. With --control its disk has room."""
 

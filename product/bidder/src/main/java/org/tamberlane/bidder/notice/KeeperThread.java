@@ -105,13 +105,13 @@ public final class KeeperThread {
         if (forwards) {
             notices.tend(System.nanoTime());
         }
-        files.write(true);
+        notices.write(true);
     }
 
     private void writeUntil(long endNanos) throws InterruptedException {
         while (!closed && endNanos - System.nanoTime() > 0) {
             if (writeIsDue.getAndSet(false)) {
-                files.write(false);
+                notices.write(false);
                 Thread.sleep(WRITE_GAP);
             } else {
                 LockSupport.parkNanos(this, endNanos - System.nanoTime());

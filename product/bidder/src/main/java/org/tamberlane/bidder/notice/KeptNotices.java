@@ -1,6 +1,7 @@
 package org.tamberlane.bidder.notice;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,7 +63,11 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
     /** Only a signed pixel names one, so they are few. */
     private final Set<Long> lackingAudiences = ConcurrentHashMap.newKeySet();
 
+    /** How many additions each audience has on their way to the ledger that the files had no room for. */
+    private final Map<Long, Integer> unkeptByAudience = new ConcurrentHashMap<>();
+
     // Of the thread that tends.
+    private final LossWarnings warnings;
     private Settings settings;
     private NoticeUrls urls;
     private @Nullable Long toldLossesNanos;
@@ -78,6 +83,7 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         this.latestSettings = latestSettings;
         this.meters = meters;
         this.wakeWriter = wakeWriter;
+        warnings = new LossWarnings(files, KeptNotices::wordOfLoss);
         settings = latestSettings.get();
         urls = new NoticeUrls(settings);
     }
@@ -85,7 +91,7 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
     @Override
     public void submit(Notice event, Sender sender, int ticket) {
         if (event.kind() == Notice.Kind.ADDITION) {
-            send(event, add(event), false, outcome -> sender.answer(ticket, outcome));
+            submitAddition(event, outcome -> sender.answer(ticket, outcome));
         } else if (open.await(event, outcome -> sender.answer(ticket, outcome))) {
             boolean wasKept = open.isKept(event);
             send(event, wasKept ? null : add(event), wasKept, outcome -> open.answer(event, outcome));
@@ -107,25 +113,47 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         files.offerDue(this, nowNanos);
     }
 
-    /** The last write. Returns false if it leaves some unsaved, and then keeps the word of their audiences if it can. */
+    /** As {@link KeptFiles#write}, and leaves word of each audience whose additions are then only in memory. */
+    boolean write(boolean syncs) {
+        boolean isWhole = files.write(syncs);
+        // After a whole write, only what came during it is left, and the next takes that.
+        Set<Long> endangered = isWhole ? new HashSet<>() : files.unsyncedLabels();
+        endangered.addAll(unkeptByAudience.keySet());
+        endangered.addAll(lackingAudiences);
+        warnings.keepFor(endangered, syncs);
+        return isWhole;
+    }
+
+    /** The last write. Returns false if it leaves some unsaved. */
     boolean saveForStop() {
         keepLosses();
         files.deleteSettled();
-        if (files.write(true)) {
+        if (write(true)) {
             return true;
         }
         files.loseUnsynced(this);
-        keepLosses();
-        files.write(true);
         return false;
+    }
+
+    private void submitAddition(Notice addition, Consumer<NoticeOutcome> waiter) {
+        KeptFiles.Ending kept = add(addition);
+        if (kept != null) {
+            send(addition, kept, false, waiter);
+            return;
+        }
+        long audience = Addition.of(addition).audience();
+        unkeptByAudience.merge(audience, 1, Integer::sum);
+        send(addition, null, false, outcome -> {
+            unkeptByAudience.computeIfPresent(audience, (_, count) -> count == 1 ? null : count - 1);
+            waiter.accept(outcome);
+        });
     }
 
     /** Adds the word of each audience that has lost an addition since the last call. */
     private void keepLosses() {
         for (long audience : List.copyOf(lackingAudiences)) {
             lackingAudiences.remove(audience);
-            Notice word = Addition.lostBy(audience).into(new NoticeFields()).notice();
-            if (!addForLater(KeptShare.LOST_ADDITIONS, bytesOf(word))) {
+            if (!addForLater(KeptShare.LOST_ADDITIONS, wordOfLoss(audience))) {
                 lackingAudiences.add(audience);
             }
         }
@@ -211,14 +239,14 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
             default -> throw new IllegalArgumentException(event.kind() + " is no event");
         };
         byte[] payload = bytesOf(event);
-        KeptFiles.Ending kept = files.add(share, event.bid().shard(), payload);
+        KeptFiles.Ending kept = files.add(share, event.bid().shard(), payload, labelOf(event));
         return kept != null ? kept : addToReserve(event, payload);
     }
 
     private KeptFiles.@Nullable Ending addToReserve(Notice event, byte[] payload) {
         KeptFiles.Ending kept = reservedBySource.merge(Source.of(event), 1, Integer::sum) > FEW
                 ? null
-                : files.add(KeptShare.RESERVE, event.bid().shard(), payload);
+                : files.add(KeptShare.RESERVE, event.bid().shard(), payload, labelOf(event));
         if (kept == null) {
             leaveReserve(event);
             return null;
@@ -248,6 +276,14 @@ public final class KeptNotices implements Keeper, KeptFiles.Owner {
         if (event.kind() == Notice.Kind.ADDITION) {
             lackingAudiences.add(Addition.of(event).audience());
         }
+    }
+
+    private static long labelOf(Notice event) {
+        return event.kind() == Notice.Kind.ADDITION ? Addition.of(event).audience() : KeptFiles.NO_LABEL;
+    }
+
+    private static byte[] wordOfLoss(long audience) {
+        return bytesOf(Addition.lostBy(audience).into(new NoticeFields()).notice());
     }
 
     private static boolean isUnverified(KeptShare share) {

@@ -19,6 +19,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.helpers.NOPLogger;
 import org.tamberlane.auction.notice.PriceFormat;
 import org.tamberlane.auction.text.Output;
@@ -253,6 +255,58 @@ class KeptNoticesTest {
         assertThat(markedAudiences()).containsExactly(AUDIENCE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKillMarksTheAudiencesOfTheAdditionsThatWereOnlyInMemory(boolean syncs) throws IOException {
+        submit(addition(OTHER_AUDIENCE, 1));
+        kept.write(true);
+        freeBytes = 1 << 20;
+        submit(addition(AUDIENCE, 2));
+        kept.write(syncs);
+
+        start();
+        recover();
+        assertThat(saved).contains(addition(OTHER_AUDIENCE, 1));
+        assertThat(markedAudiences()).containsExactly(AUDIENCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butNoneWhoseAdditionsHaveReachedTheLedgerOrTheDiskSince(boolean getsRoom) throws IOException {
+        freeBytes = 1 << 20;
+        submit(addition(AUDIENCE, 1));
+        run(3);
+        if (getsRoom) {
+            freeBytes = Long.MAX_VALUE;
+            run(1);
+        } else {
+            recover();
+        }
+        ledger = _ -> NoticeOutcome.UNSAVED;
+        freeBytes = 1 << 20;
+        submit(addition(OTHER_AUDIENCE, 2));
+        run(1);
+
+        start();
+        recover();
+        assertThat(saved).contains(addition(AUDIENCE, 1));
+        assertThat(markedAudiences()).containsExactly(OTHER_AUDIENCE);
+    }
+
+    @Test
+    void aKillMarksTheAudienceOfAnAdditionThatHasJustMadeRoomForWins() throws IOException {
+        submit(addition(AUDIENCE, 1));
+        kept.write(true);
+        start();
+        freeBytes = 1 << 20;
+        files.makeRoomForWins(kept);
+        kept.write(true);
+
+        start();
+        recover();
+        assertThat(markedAudiences()).containsExactly(AUDIENCE);
+    }
+
     @Test
     void callsUnderAKeyThatTheBidderLacksWaitForItAndForgedOnesGoThen() throws IOException {
         settings = cutOff(Samples.SETTINGS);
@@ -296,7 +350,7 @@ class KeptNoticesTest {
         for (int turn = 0; turn < 10 * seconds; turn++) {
             files.deleteSettled();
             kept.tend(nowNanos += 100_000_000);
-            files.write(true);
+            kept.write(true);
         }
     }
 

@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.spool;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -41,6 +43,9 @@ final class KeptFile {
     private int underWay;
     private boolean isUnread;
 
+    /** Of the records that were added since all were last synced. */
+    private final LongSet unsyncedLabels = new LongOpenHashSet();
+
     // Of the thread that uses the disk.
     private int written;
     private int synced;
@@ -65,7 +70,7 @@ final class KeptFile {
     }
 
     /** Returns the place of the record, which is under way until it is {@link #end ended}. */
-    synchronized int add(ByteBuffer record) {
+    synchronized int add(ByteBuffer record, long label) {
         if (bytes == null) {
             throw new IllegalStateException(path + " is closed");
         }
@@ -74,8 +79,17 @@ final class KeptFile {
         bytes = end <= bytes.length ? bytes : Arrays.copyOf(bytes, Math.max(end, Math.min(2 * end, FULL_BYTES)));
         record.get(0, bytes, length, record.limit());
         length = end;
+        if (label != KeptFiles.NO_LABEL) {
+            unsyncedLabels.add(label);
+        }
         underWay++;
         return place;
+    }
+
+    synchronized void addUnsyncedLabelsTo(LongSet labels) {
+        if (!isSettled()) {
+            labels.addAll(unsyncedLabels);
+        }
     }
 
     synchronized void end(int place, boolean isSettled) {
@@ -125,7 +139,7 @@ final class KeptFile {
                 if (synced == 0) {
                     files.syncFolder(Objects.requireNonNull(path.getParent()));
                 }
-                synced = end;
+                noteSynced(end);
             }
             written = end;
         } catch (IOException e) {
@@ -195,6 +209,13 @@ final class KeptFile {
                 .filter(waiting::get)
                 .map(of::payloadAt)
                 .toList();
+    }
+
+    private synchronized void noteSynced(int end) {
+        synced = end;
+        if (isSynced()) {
+            unsyncedLabels.clear();
+        }
     }
 
     private synchronized BitSet waitingNow() {

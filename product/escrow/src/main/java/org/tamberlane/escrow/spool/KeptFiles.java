@@ -1,5 +1,7 @@
 package org.tamberlane.escrow.spool;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -35,6 +37,8 @@ public final class KeptFiles {
         /** @param beside the sound records of the file from which so many are lost for good */
         void lose(KeptShare share, int count, Collection<byte[]> beside);
     }
+
+    public static final long NO_LABEL = 0;
 
     /** Past this, the disk is stalled, failing or full, and further records are refused. */
     private static final long MOST_IN_MEMORY = 16 << 20;
@@ -105,6 +109,11 @@ public final class KeptFiles {
 
     /** Null if there is no room. Otherwise the record is under way, and the next {@link #write} writes it. */
     public @Nullable Ending add(KeptShare share, int shard, byte[] payload) {
+        return add(share, shard, payload, NO_LABEL);
+    }
+
+    /** @param label what {@link #unsyncedLabels} tells of it */
+    public @Nullable Ending add(KeptShare share, int shard, byte[] payload, long label) {
         ByteBuffer record = SpoolRecords.of(payload);
         synchronized (this) {
             if (payload.length > LONGEST_PAYLOAD
@@ -118,11 +127,31 @@ public final class KeptFiles {
                 queue.files.add(queue.open);
             }
             KeptFile file = queue.open;
-            int place = file.add(record);
+            int place = file.add(record, label);
             bytesByShare[share.ordinal()] += record.limit();
             bytesInMemory += record.limit();
             return isSettled -> file.end(place, isSettled);
         }
+    }
+
+    /** Of all records that are neither synced nor settled, and perhaps of others in their files. */
+    public LongSet unsyncedLabels() {
+        var labels = new LongOpenHashSet();
+        for (Queue queue : queuesNow()) {
+            filesOf(queue).forEach(file -> file.addUnsyncedLabelsTo(labels));
+        }
+        return labels;
+    }
+
+    public boolean isSynced(KeptShare share) {
+        return queuesNow().stream()
+                .filter(queue -> queue.share == share)
+                .allMatch(queue -> filesOf(queue).stream().allMatch(KeptFile::isSynced));
+    }
+
+    /** The next record starts a file, so that the earlier ones can be deleted without it. */
+    public synchronized void closeFile(KeptShare share, int shard) {
+        queueOf(share, shard).open = null;
     }
 
     public synchronized long bytes() {
