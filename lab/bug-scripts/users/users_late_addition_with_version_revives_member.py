@@ -1,4 +1,3 @@
-# Expected to fail: the late call got 200, and the erased user is targeted
 """U19: an addition that names a version from before a member's erasure must not bring that member back.
 
 A member's renewal, with `If-Match` and no fence, is held up on its way, and the member is erased meanwhile. It passes

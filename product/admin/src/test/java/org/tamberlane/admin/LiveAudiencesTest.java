@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,26 @@ class LiveAudiencesTest {
                 .isEqualTo("2");
         String[] late = fenceOfNow();
         assertThat(add("a", "bob", late).expect(200).text("members")).isEqualTo("3");
+    }
+
+    @Test
+    void anAdditionThatNamesOnlyAVersionIsStaleIfOneOfItsUsersWasErasedSince() {
+        String[] early = {"If-Match", put("a", "acme", "1d").expect(200).text("version")};
+        String[] fenced = Stream.of(fenceOfNow(), early).flatMap(Stream::of).toArray(String[]::new);
+        add("a", "ann\nbob").expect(200);
+        api.call("DELETE", "/v1/users/bob", "").expect(200);
+        api.shards.forEach(MemoryShard::restart);
+        add("a", "ann", early).expect(200);
+        assertThat(add("a", "ann\nbob", fenced).expect(200).text("members")).isEqualTo("1");
+
+        String others = IntStream.range(0, 20_000).mapToObj(i -> "u" + i + "\n").collect(Collectors.joining());
+        String current = add("a", others + "bob", early).expect(412).text("current_version");
+        add("a", "bob", early).expect(412);
+        assertThat(api.get("/v1/audiences/a").text("members")).isEqualTo("1");
+
+        assertThat(add("a", "bob", "If-Match", current).expect(200).text("members"))
+                .as("a user may consent again")
+                .isEqualTo("2");
     }
 
     @Test

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -110,10 +112,10 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
             call.write().requireWaiting();
         }
         long version = call.write().version().basedOn(versionOf(call.id()));
-        // One page at a time, so that no entry of the log keeps wins waiting.
-        for (int from = 0; from == 0 || from < users.size(); from += Members.MOST) {
-            long[] page = users.subList(from, Math.min(from + Members.MOST, users.size()))
-                    .toLongArray();
+        boolean mindsErasures =
+                call.write().version().names(version) && !call.write().namesFence();
+        int added = 0;
+        for (long[] page : pagesOf(users, call.id())) {
             // The books remember each key for minutes, which would be too long for all calls.
             long key = call.write().isKeyed()
                     ? call.write()
@@ -122,20 +124,37 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                                             audience.list(), LongStream.of(page).sum()))
                     : Command.NO_KEY;
             long nonce = key == Command.NO_KEY ? EditKeys.fresh() : Command.NO_KEY;
-            requireRoom(audience.list(), from);
+            requireRoom(audience.list(), added);
             var members = new Members(audience.list(), beganMillis, 0, home.withoutErased(page, call));
             if (!home.commit(
                     call,
                     version,
                     key,
-                    conditions -> new UserCommand.AddToAudience(call.id(), members, conditions, nonce))) {
+                    conditions ->
+                            new UserCommand.AddToAudience(call.id(), members, conditions, nonce, mindsErasures))) {
                 home.requireVersion(call);
                 throw new UnavailableException(
                         "the audience was removed meanwhile, or the ledger awaits the time, so some ids are not added");
             }
+            added += page.length;
             pace.afterAdding(page.length);
         }
         view.sendLatest(call);
+    }
+
+    /** So that no entry of the log keeps wins waiting. Any that an erasure may make stale go first, so that a refusal adds nobody. */
+    private List<long[]> pagesOf(LongArrayList users, String id) {
+        Deque<long[]> pages = new ArrayDeque<>();
+        for (int from = 0; from == 0 || from < users.size(); from += Members.MOST) {
+            long[] page = users.subList(from, Math.min(from + Members.MOST, users.size()))
+                    .toLongArray();
+            if (home.read(state -> state.userEdits().isErasedSinceVersion(id, page))) {
+                pages.addFirst(page);
+            } else {
+                pages.addLast(page);
+            }
+        }
+        return List.copyOf(pages);
     }
 
     private void requireRoom(long list, int added) {

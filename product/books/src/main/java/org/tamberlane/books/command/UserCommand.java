@@ -92,12 +92,15 @@ public sealed interface UserCommand extends Command {
      * Adds a page of users to a live audience's list, or renews them. It is stale if that list is gone, or the books await the time.
      *
      * @param nonce random if it has no key, so that the books can tell the copies that its node sends. Otherwise {@link #NO_KEY}
+     * @param mindsErasures its version is all that says when its sender last read, so a user's later erasure makes it stale
      */
-    record AddToAudience(String id, Members members, Conditions conditions, long nonce) implements UserCommand {
+    record AddToAudience(String id, Members members, Conditions conditions, long nonce, boolean mindsErasures)
+            implements UserCommand {
         private static final Tag<Long> NONCE = Tag.ofLong(1);
+        private static final Tag<Boolean> MINDS_ERASURES = Tag.ofFlag(2);
 
         public AddToAudience(String id, Members members, Conditions conditions) {
-            this(id, members, conditions, NO_KEY);
+            this(id, members, conditions, NO_KEY, false);
         }
 
         @Override
@@ -109,11 +112,12 @@ public sealed interface UserCommand extends Command {
         public void write(WireWriter out) {
             Members.write(out.text(id), members);
             conditions.write(out);
-            out.tagged(NONCE, nonce);
+            out.tagged(NONCE, nonce).tagged(MINDS_ERASURES, mindsErasures);
         }
 
         static AddToAudience read(WireReader in) {
-            return new AddToAudience(in.text(), Members.read(in), Conditions.read(in), in.tagged(NONCE));
+            return new AddToAudience(
+                    in.text(), Members.read(in), Conditions.read(in), in.tagged(NONCE), in.tagged(MINDS_ERASURES));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tamberlane.books.command.CampaignWrite;
@@ -60,6 +61,13 @@ public final class UserEdits {
         return mark > 0 && order.isAfter(mark, fence);
     }
 
+    /** Whether one of them was erased while the live audience had its present version. */
+    public boolean isErasedSinceVersion(String audience, long[] members) {
+        long versionMark = marks.of(audience);
+        return erasureMark > versionMark
+                && LongStream.of(members).anyMatch(user -> users.erasures().markOf(user) > versionMark);
+    }
+
     /** The count of edits up to the latest erasure. */
     public long erasureMark() {
         return erasureMark;
@@ -93,7 +101,17 @@ public final class UserEdits {
         }
         Result result = once(add.conditions(), () -> {
             Result refusal = refusal(add.id(), add.conditions());
-            return refusal != null ? refusal : make.getAsBoolean() ? Result.DONE : stale(add.id());
+            if (refusal != null) {
+                return refusal;
+            }
+            if (add.mindsErasures()
+                    && isErasedSinceVersion(add.id(), add.members().users())) {
+                // The books don't know a live audience's members, so only now can the erasure change its version.
+                users.raiseVersion(add.id());
+                marks.set(add.id(), order.nextMark());
+                return stale(add.id());
+            }
+            return make.getAsBoolean() ? Result.DONE : stale(add.id());
         });
         if (isTold && result.equals(Result.DONE)) {
             unkeyedAdditions.set(add.nonce(), order.nextMark());
