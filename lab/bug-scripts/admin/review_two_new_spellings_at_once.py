@@ -1,4 +1,3 @@
-# Expected to fail: both spellings were stored
 """Of two spellings of a new advertiser that are written at once, at most one is stored.
 
 Two ledger nodes each get a campaign for a new advertiser, one in capitals, and the campaigns are in different shards.

@@ -5,10 +5,13 @@ import static org.tamberlane.admin.TestApi.campaign;
 import static org.tamberlane.admin.TestApi.lines;
 
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tamberlane.books.command.EditCommand;
+import org.tamberlane.books.command.GroupCommand;
 
 /** A name that looks like another's would spend outside that advertiser's balance. */
 class AdvertiserNamesTest extends ApiTest {
@@ -64,6 +67,63 @@ class AdvertiserNamesTest extends ApiTest {
         var refusal = api.bulk("POST", "", file).expect(400);
 
         assertThat(refusal.json().get("errors").findValuesAsText("row")).containsExactly("3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"campaign", "file", "order", "advertiser"})
+    void ofTwoNewSpellingsThatAreWrittenAtOnceOneIsStored(String kind) {
+        List<Integer> statuses = new CopyOnWriteArrayList<>();
+        for (MemoryShard shard : api.shards) {
+            shard.beforeSubmit = command -> {
+                if (command instanceof EditCommand.Edit || command instanceof GroupCommand.Write) {
+                    api.shards.forEach(each -> each.beforeSubmit = _ -> {});
+                    api.shards.forEach(MemoryShard::restart);
+                    statuses.add(create("campaign", "Zen"));
+                    statuses.add(create("order", "ZEN"));
+                    statuses.add(create("advertiser", "zeN"));
+                }
+            };
+        }
+        assertThat(create(kind, "zen")).isBetween(200, 201);
+        assertThat(statuses).containsExactly(400, 400, 400);
+    }
+
+    @Test
+    void aFileIsRefusedWholeIfAnotherWriteHasTakenOneOfItsNames() {
+        api.shards.getFirst().beforeSubmit = _ -> {
+            api.shards.getFirst().beforeSubmit = _ -> {};
+            assertThat(create("campaign", "Zen")).isEqualTo(201);
+        };
+        String file = lines(Stream.of("fine", "zen").map(name -> campaign(name).put("advertiser", name)));
+
+        assertThat(api.bulk("POST", "", file).expect(400).text("detail")).contains("'zen' differs");
+        assertThat(create("campaign", "FINE")).isEqualTo(201);
+    }
+
+    @Test
+    void aDryRunOrARefusedWriteTakesNoName() {
+        api.call(
+                        "PUT",
+                        "/v1/campaigns/a?dry_run=true",
+                        campaign("a").put("advertiser", "Zen").toString())
+                .expect(200);
+        api.bulk("POST", "?dry_run=true", campaign("a").put("advertiser", "zeN").toString())
+                .expect(200);
+        api.put(campaign("a").put("advertiser", "zEn").put("bid_cpm", "free")).expect(400);
+
+        assertThat(create("campaign", "zen")).isEqualTo(201);
+    }
+
+    private int create(String kind, String advertiser) {
+        String id = "new" + nextNumber++;
+        var campaign = campaign(id).put("advertiser", advertiser);
+        var answer = switch (kind) {
+            case "campaign" -> api.put(campaign);
+            case "file" -> api.bulk("POST", "", campaign.toString());
+            case "order" -> api.call("PUT", "/v1/orders/" + id, "{\"advertiser\": \"" + advertiser + "\"}");
+            default -> api.call("PUT", "/v1/advertisers/" + advertiser, "{}");
+        };
+        return answer.status();
     }
 
     @Test

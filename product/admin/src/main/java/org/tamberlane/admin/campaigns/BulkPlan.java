@@ -117,17 +117,19 @@ record BulkPlan(
         return planned;
     }
 
+    static List<String> advertisersOfNew(List<Planned> planned) {
+        return planned.stream()
+                .filter(row -> row.before() == null)
+                .map(row -> row.after().advertiser())
+                .distinct()
+                .toList();
+    }
+
     private void refuseLookalikes(List<Planned> planned, Faults faults) {
-        List<Planned> created =
-                planned.stream().filter(row -> row.before() == null).toList();
-        Map<String, String> reasons = new AdvertiserNames(shards)
-                .faultsOf(created.stream()
-                        .map(row -> row.after().advertiser())
-                        .distinct()
-                        .toList());
-        for (Planned row : created) {
+        Map<String, String> reasons = new AdvertiserNames(shards).faultsOf(advertisersOfNew(planned));
+        for (Planned row : planned) {
             String reason = reasons.get(row.after().advertiser());
-            if (reason != null) {
+            if (reason != null && row.before() == null) {
                 faults.add(new Fault(row.row(), row.after().id(), Problem.invalid("advertiser", reason)));
             }
         }

@@ -140,6 +140,7 @@ public final class BulkRoutes {
                 new KeyedFile(planner.writer(), rows, fileBytes, HexFormat.of().formatHex(digest.digest()));
         List<Planned> plan = checkUnmade(call, planner, file, file.unmade(rows), UNCHANGED);
         file.requireRepeatable(plan);
+        new AdvertiserNames(shards).claim(BulkPlan.advertisersOfNew(plan));
         if (showProgress) {
             commitWithProgress(call, planner, file, plan);
         } else {

@@ -123,6 +123,11 @@ final class Editor implements Call.Arrival, AutoCloseable {
         public Attempt<Written> get() {
             Change change = nextChange().afterStale(staleTimes);
             requireRoom(shard, bidders, requireUnusedId(shard, change));
+            if (change.before() == null) {
+                embargoed().checkMajority();
+                new AdvertiserNames(writer.shards())
+                        .claim(change.after().outline().advertiser(), "advertiser");
+            }
             EditPosition fence = writer.call().write().fenceAt(shard);
             WriteOutcome outcome = writer.commit(
                             shard,

@@ -167,15 +167,19 @@ final class GroupEditor implements Call.Arrival, AutoCloseable {
                         stored == null ? List.of() : stored.caps(),
                         write.group().caps(),
                         shards);
+                var names = new AdvertiserNames(shards);
+                String nameField = id.kind() == GroupId.Kind.ORDER ? "advertiser" : "id";
                 if (stored == null) {
-                    new AdvertiserNames(shards)
-                            .require(write.group().advertiser(), id.kind() == GroupId.Kind.ORDER ? "advertiser" : "id");
+                    names.require(write.group().advertiser(), nameField);
                 }
                 if (edit.refusesOvertaken() && stored != null) {
                     requireNotOvertaken(stored, write, key);
                 }
                 requireRoom(stored, write.group(), wasRefused);
                 requireMembersInZone(stored, write, wasRefused);
+                if (stored == null) {
+                    names.claim(write.group().advertiser(), nameField);
+                }
                 return write;
             } catch (Problem | InvalidFieldException refusal) {
                 if (wasRefused) {

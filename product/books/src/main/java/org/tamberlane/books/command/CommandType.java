@@ -48,7 +48,8 @@ public enum CommandType {
     PREFER_LEADERS,
     SET_LIVE_AUDIENCE,
     ADD_TO_AUDIENCE,
-    DATE_EDITS;
+    DATE_EDITS,
+    CLAIM_NAMES;
 
     Command read(WireReader in, int format) {
         return switch (this) {
@@ -93,6 +94,7 @@ public enum CommandType {
             case COPY_TURNS -> EditCommand.CopyTurns.read(in);
             case RESTART_PLAN -> PacerCommand.RestartPlan.read(in);
             case WRITE_GROUP -> GroupCommand.Write.read(in);
+            case CLAIM_NAMES -> GroupCommand.ClaimNames.read(in);
             case COPY_GROUPS -> GroupCommand.Copy.read(in);
             case YIELD_SHARES -> GroupCommand.Yield.read(in);
             case CONCLUDE_ROUND -> GroupCommand.Conclude.read(in);

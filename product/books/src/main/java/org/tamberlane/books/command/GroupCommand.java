@@ -316,6 +316,29 @@ public sealed interface GroupCommand extends Command {
         }
     }
 
+    /**
+     * Asks the first shard for new advertisers' names, before anything is written under them. It gives all or none. The result is
+     * {@link Result.Edited}, in which each that has lately been given in another spelling is stale.
+     */
+    record ClaimNames(List<Name> names) implements GroupCommand {
+        /** Hashes, so that no replica's tables of Unicode matter. All spellings of a name have the same {@code caseless}. */
+        public record Name(long caseless, long spelling) {}
+
+        @Override
+        public CommandType type() {
+            return CommandType.CLAIM_NAMES;
+        }
+
+        @Override
+        public void write(WireWriter out) {
+            out.list(names, (item, name) -> item.number(name.caseless).number(name.spelling));
+        }
+
+        static ClaimNames read(WireReader in) {
+            return new ClaimNames(in.list(item -> new Name(item.number(), item.number())));
+        }
+    }
+
     /** An amount for some of a group's {@link GroupBalance.Line spans}. */
     record Amounts(GroupId group, SortedMap<Integer, Long> nanoUsdBySpan) {
         public static void write(WireWriter out, Amounts amounts) {

@@ -86,6 +86,7 @@ public final class CommandCheck {
     private static boolean fits(Command command, int format) {
         return switch (command) {
             case UserCommand _ -> format >= Format.USERS;
+            case GroupCommand.ClaimNames _ -> format >= Format.CLAIMED_NAMES;
             case GroupCommand _ -> format >= Format.GROUPS;
             case EditCommand.Delete _ -> format >= Format.DELETED_CAMPAIGNS;
             case EditCommand.Switch turn -> fits(turn.scope(), format);

@@ -28,6 +28,7 @@ final class GroupHandler {
     private final EditOrder order;
     private final Marks marks;
     private final Outcomes outcomes;
+    private final NameClaims nameClaims;
 
     GroupHandler(ShardState state) {
         timeline = state.timeline;
@@ -38,6 +39,7 @@ final class GroupHandler {
         order = state.editOrder;
         marks = state.groupMarks;
         outcomes = state.outcomes;
+        nameClaims = state.nameClaims;
     }
 
     Result apply(GroupCommand command, WinSink winLog) {
@@ -49,6 +51,7 @@ final class GroupHandler {
                         () -> written(write, write(write)),
                         earlier ->
                                 earlier instanceof Result.GroupWritten first ? written(write, first.kind()) : earlier);
+            case GroupCommand.ClaimNames claim -> nameClaims.apply(claim);
             case GroupCommand.Copy copy -> copy(copy);
             case GroupCommand.Yield round -> open(round);
             case GroupCommand.Divide division -> divide(division);

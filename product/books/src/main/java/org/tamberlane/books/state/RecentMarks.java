@@ -10,7 +10,7 @@ import org.tamberlane.books.snapshot.SnapshotReader;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
-/** The marks of the latest users or calls of additions to live audiences. One that is forgotten has the newest forgotten mark. */
+/** The marks of the latest keys of some kind, such as the users of additions. One that is forgotten has the newest forgotten mark. */
 final class RecentMarks extends Page implements SnapshotPart {
     /** Far more than can come while one command commits. */
     private static final int MOST = 65_536;

@@ -68,6 +68,7 @@ public final class ShardState {
     final LeaderRegion leaderRegion = new LeaderRegion(recentEdits);
     final Marks campaignMarks = new Marks(editOrder);
     final Marks groupMarks = new Marks(editOrder);
+    final NameClaims nameClaims = new NameClaims(timeline, editOrder);
     final UserBook users = new UserBook();
     final UserEdits userEdits = new UserEdits(timeline, editOrder, recentEdits, users);
     final Additions additions = new Additions(timeline, users, userEdits);

@@ -30,7 +30,8 @@ public final class SnapshotLayout {
                     Map.entry(4, state -> state.leaderRegion),
                     Map.entry(5, state -> state.users.live()),
                     Map.entry(6, state -> state.userEdits.additionMarks),
-                    Map.entry(7, state -> state.userEdits.unkeyedAdditions)));
+                    Map.entry(7, state -> state.userEdits.unkeyedAdditions),
+                    Map.entry(8, state -> state.nameClaims.hashes)));
 
     private SnapshotLayout() {}
 

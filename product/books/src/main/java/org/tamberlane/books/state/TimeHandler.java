@@ -28,6 +28,7 @@ final class TimeHandler {
     private final UserBook users;
     private final UserEdits userEdits;
     private final RateEdits rateEdits;
+    private final NameClaims nameClaims;
 
     TimeHandler(ShardState state) {
         timeline = state.timeline;
@@ -41,6 +42,7 @@ final class TimeHandler {
         users = state.users;
         userEdits = state.userEdits;
         rateEdits = state.rateEdits;
+        nameClaims = state.nameClaims;
     }
 
     Result apply(TimeCommand command) {
@@ -134,6 +136,7 @@ final class TimeHandler {
             }
             timeline.keyVotes.count(time);
             userEdits.hear(time);
+            nameClaims.age();
         } else if (timeline.medianClock.hear(
                 time, timeline.format(), !campaigns.all().isEmpty())) {
             campaigns.calendar.goBack();

@@ -371,6 +371,9 @@ public final class Format {
     /** One command starts a region and ends its drain. */
     public static final int JOINT_TURNS = 10;
 
+    /** The first shard decides between two spellings of a new advertiser's name. */
+    public static final int CLAIMED_NAMES = 10;
+
     // Format 10: time
 
     /** Nothing is dated by a time that is known to lag, and going back reopens no date that was reported as final. */
