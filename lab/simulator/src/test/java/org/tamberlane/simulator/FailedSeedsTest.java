@@ -51,7 +51,8 @@ class FailedSeedsTest {
         "222086104896693, a loss of power brought back a deleted file whose sector had not been mended",
         "222086104902146, a bidder took a page that skipped a listing",
         "222086104894223, the model missed that an unreadable page's wins took the money of others",
-        "47015733, a replica counted from reports that a second outage had made old"
+        "47015733, a replica counted from reports that a second outage had made old",
+        "189011047141520, a day that still shared money with the last could not open the next, and bids went on past its end"
     })
     void keepsThePromises(long seed, String fault) {
         assertThat(Simulation.run(Simulation.Plan.ANY, seed, _ -> {}).failure())
@@ -61,12 +62,7 @@ class FailedSeedsTest {
 
     /** Expected to fail. See journal/seeds-of-0.4.0.md. */
     @ParameterizedTest(name = "{0}: {1}")
-    @CsvSource({
-        "48003380, wall time is still",
-        "48038742, wall time is still",
-        "48042856, of what it can",
-        "189011047141520, was booked to"
-    })
+    @CsvSource({"48003380, wall time is still", "48038742, wall time is still", "48042856, of what it can"})
     void aKnownIssueStillShows(long seed, String symptom) {
         var outcome = Simulation.run(Simulation.Plan.ANY, seed, _ -> {});
         assertThat(outcome.failure()).hasMessageContaining(symptom);

@@ -52,6 +52,22 @@ class MidnightTest {
     }
 
     @Test
+    void aDayThatCannotOpenTheNextTellsBiddersToStopAtItsEnd() {
+        story.wall("2027-01-05T00:00:00Z");
+        long secondMidnight = MIDNIGHT + 86_400_000;
+        story.wall("2027-01-05T23:59:55Z");
+        Listing ending = story.book().listing();
+        assertThat(ending.dayAt(secondMidnight)).as("Monday still has a share").isEqualTo(ending.day());
+        assertThat(Listing.hasEnded(ending.days(), secondMidnight - 1)).isFalse();
+        assertThat(Listing.hasEnded(ending.days(), secondMidnight)).isTrue();
+
+        story.wall("2027-01-06T00:00:00Z");
+        assertThat(story.book().listing().day()).isEqualTo(ending.day() + 1);
+        assertThat(Listing.hasEnded(story.book().listing().days(), secondMidnight))
+                .isFalse();
+    }
+
+    @Test
     void eachWinIsChargedToItsOwnDayAndTheOldDayEndsHoldingNothing() throws IOException {
         story.wall("2027-01-04T23:59:55Z");
         Bid before = bidAt(MIDNIGHT - 1);

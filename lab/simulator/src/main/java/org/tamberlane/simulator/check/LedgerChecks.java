@@ -21,7 +21,7 @@ final class LedgerChecks {
         campaign.enter(book.today().epochDay(), now);
         tally.add(Figure.MIDNIGHTS, daysBefore > 0 ? campaign.days.size() - daysBefore : 0);
         DayModel today = campaign.day(book.today().epochDay());
-        long endWallMillis = book.listing().open() ? book.listing().nextDayMillis() : 0;
+        long endWallMillis = book.listing().open() ? Math.abs(book.listing().nextDayMillis()) : 0;
         if (today.listedEndWallMillis != endWallMillis) {
             today.listedEndWallMillis = endWallMillis;
             today.endListedMillis = now;

@@ -134,6 +134,20 @@ final class Calendar {
         byStamp.set(book.number(), stampMillis);
     }
 
+    /** For its listing. If tomorrow can't be opened in time, bidders stop at midnight, and wait to hear of the new day. */
+    long nextDayMillis(CampaignBook book) {
+        Day today = book.today();
+        if (book.days.tomorrow() != null) {
+            return today.endMillis;
+        }
+        boolean endsUnprepared = timeline.format() >= Format.UNPREPARED_DAYS
+                && book.listing.open()
+                && timeline.wallMillis() + LEAST_LEAD_MILLIS >= today.endMillis
+                // In a new zone the same date may run on.
+                && book.zone().startMillis(today.date().plusDays(1)) <= today.endMillis;
+        return endsUnprepared ? -today.endMillis : 0;
+    }
+
     private boolean sharesDays() {
         return timeline.format() >= Format.RECORDS;
     }

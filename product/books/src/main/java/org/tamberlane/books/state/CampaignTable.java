@@ -468,7 +468,7 @@ final class CampaignTable {
         Listing before = book.listing;
         boolean open = book.isOpenAt(timeline.wallMillis());
         boolean newGeneration = recall || (before.open() && !open);
-        long nextDayMillis = book.days.tomorrow() == null ? 0 : book.today().endMillis;
+        long nextDayMillis = calendar.nextDayMillis(book);
         boolean redated = open && (book.today().epochDay() != before.day() || nextDayMillis != before.nextDayMillis());
         boolean newSerial = newGeneration || book.today().epochDay() != before.day();
         book.listedWallMillis = timeline.wallMillis();

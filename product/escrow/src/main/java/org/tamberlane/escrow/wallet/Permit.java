@@ -48,8 +48,18 @@ public final class Permit {
         return slices.reserve(campaign, Windows.ORDINARY, revision, nanoUsd);
     }
 
-    /** The same in any billing window. A long one's money is its own day's alone, so it pays for no bid after midnight. */
+    /** The same in any billing window, and only for a bid on a day whose budget backs it. */
     public int reserve(int campaign, int window, long revision, long nanoUsd, long wallMillis) {
+        int row = reserveIn(campaign, window, revision, nanoUsd, wallMillis);
+        if (row != REFUSED && Listing.hasEnded(slices.get(row, Slice.DAYS), wallMillis)) {
+            cancel(row, nanoUsd);
+            return REFUSED;
+        }
+        return row;
+    }
+
+    /** A long window's money is its own day's alone, so it pays for no bid after midnight. */
+    private int reserveIn(int campaign, int window, long revision, long nanoUsd, long wallMillis) {
         if (window == Windows.ORDINARY) {
             return reserve(campaign, revision, nanoUsd);
         }

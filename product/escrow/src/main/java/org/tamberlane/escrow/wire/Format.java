@@ -379,10 +379,16 @@ public final class Format {
     /** Nothing is dated by a time that is known to lag, and going back reopens no date that was reported as final. */
     public static final int TRUE_DATES = 10;
 
+    /** A listing says when its day ends, even if the next could not be opened beforehand. */
+    public static final int UNPREPARED_DAYS = 10;
+
     // Format 10: users
 
     /** Running stores and rebuilt ones judge erasures and additions by one rule. */
     public static final int ONE_ERASURE_RULE = 10;
+
+    /** A store's catalog says which live lists are one advertiser's. */
+    public static final int LIST_OWNERS = 10;
 
     // The range of formats, and their revisions
 
