@@ -1,4 +1,3 @@
-# Expected to fail: and the capped campaign made no bid for
 """U38, R23: erasures may be sent many at once, as the manual advises, and caps and audiences stay in use.
 
 The fleet has 9,000 audiences, of the 10,000 that it may have, and gets 500 erasures at once. A capped campaign must go

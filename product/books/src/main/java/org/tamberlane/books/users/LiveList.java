@@ -1,5 +1,6 @@
 package org.tamberlane.books.users;
 
+import java.util.function.LongConsumer;
 import org.tamberlane.books.snapshot.Page;
 import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.wire.WireReader;
@@ -85,12 +86,19 @@ public final class LiveList extends Page {
         refusedMillis = 0;
     }
 
-    void add(long user, long millis) {
+    /** Returns whether its sample took the user. */
+    boolean add(long user, long millis) {
         beforeChange();
         additions++;
-        if (sample.takes(user)) {
+        boolean isSampled = sample.takes(user);
+        if (isSampled) {
             sample.add(user, millis);
         }
+        return isSampled;
+    }
+
+    void forEachSampled(LongConsumer visitor) {
+        sample.forEachUser(visitor);
     }
 
     long pixelsOn(long day) {

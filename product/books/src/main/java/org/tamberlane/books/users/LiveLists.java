@@ -29,6 +29,10 @@ public final class LiveLists implements SnapshotPart {
 
     private final Map<Long, LiveList> byList = new TreeMap<>();
     private final Map<Long, LiveList> byPixel = new HashMap<>();
+
+    /** Built by the first erasure that needs it. */
+    private @Nullable SampleIndex index;
+
     private long day;
     private long pixelsOfDay;
 
@@ -81,6 +85,10 @@ public final class LiveLists implements SnapshotPart {
     LiveList put(LiveList live) {
         byList.put(live.list(), live);
         byPixel.put(live.pixel(), live);
+        if (index != null) {
+            index.put(live);
+            index = index.isWorn() ? null : index;
+        }
         return live;
     }
 
@@ -88,11 +96,26 @@ public final class LiveLists implements SnapshotPart {
         LiveList live = byList.remove(list);
         if (live != null) {
             byPixel.remove(live.pixel());
+            if (index != null) {
+                index.drop(live);
+            }
+        }
+    }
+
+    void add(LiveList live, long user, long millis) {
+        if (live.add(user, millis) && index != null) {
+            index.add(live, user);
         }
     }
 
     void erase(long user, long untilMillis) {
-        byList.values().forEach(live -> live.erase(user, untilMillis));
+        if (byList.isEmpty()) {
+            return;
+        }
+        if (index == null || index.isWorn()) {
+            index = new SampleIndex(byList.values());
+        }
+        index.mayHave(user).forEach(live -> live.erase(user, untilMillis));
     }
 
     @Override

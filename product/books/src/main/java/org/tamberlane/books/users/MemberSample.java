@@ -1,6 +1,7 @@
 package org.tamberlane.books.users;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.function.LongConsumer;
 import org.tamberlane.escrow.wire.WireReader;
 import org.tamberlane.escrow.wire.WireWriter;
 
@@ -37,6 +38,10 @@ final class MemberSample {
                 }
             }
         }
+    }
+
+    void forEachUser(LongConsumer visitor) {
+        millisByUser.keySet().forEach(visitor);
     }
 
     boolean has(long user) {

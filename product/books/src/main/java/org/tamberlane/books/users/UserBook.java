@@ -144,7 +144,7 @@ public final class UserBook {
     /** Returns the addition's date, which follows the user's erasures. A later erasure is dated no earlier. */
     public long add(LiveList list, long user, long wallMillis) {
         long millis = Math.max(wallMillis, erasures.dateOf(user) + 1);
-        list.add(user, millis);
+        live.add(list, user, millis);
         return millis;
     }
 
