@@ -1,4 +1,3 @@
-# Expected to fail: audiences, and acme's capped campaign makes 0 of 40 bids
 """A7: a token that is limited to one advertiser must not stop another advertiser's capped bids for a user.
 
 It makes 4,100 live audiences and adds one user to each, as a shop with an audience for each product might for a

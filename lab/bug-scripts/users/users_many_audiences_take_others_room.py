@@ -1,4 +1,3 @@
-# Expected to fail: after another advertiser's additions to \d+ audiences
 """U13, U21: one advertiser's additions must not take the room of other advertisers' lists.
 
 The profiles node is its own store. A limited token adds to one live audience until it gets 507, and then to more of

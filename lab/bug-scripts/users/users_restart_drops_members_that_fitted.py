@@ -1,4 +1,3 @@
-# Expected to fail: after a restart the same store has no room
 """U9, U11: a rebuild must bring back all that the same store has held.
 
 The profiles node is its own store. A live audience takes 66% of it, and an uploaded list then 20%, and neither shows a

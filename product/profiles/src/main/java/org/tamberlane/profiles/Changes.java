@@ -1,5 +1,6 @@
 package org.tamberlane.profiles;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +29,12 @@ import org.tamberlane.profiles.feed.Catalog;
 
 /** What one batch does to the profiles that it touches. Each that is written also loses what has expired or been erased. */
 final class Changes {
+    /** Of a profile's entries, so many are kept from live lists. */
+    private static final int ENTRIES_FOR_WINS = 256;
+
+    /** One advertiser's live lists may have so many times the entries that they leave, so its flood stops no other. */
+    private static final int TIMES_LEFT = 7;
+
     private static final Comparator<Entry> NEWEST_FIRST = Comparator.comparingLong(
                     (Entry entry) -> -Profile.wallMillis(entry.tail))
             .thenComparingLong(Entry::tail)
@@ -40,6 +48,8 @@ final class Changes {
 
     /** The tails of the wins that go with the erasure of another of the user's ids. */
     private final Map<Long, Set<Long>> erasedTailsByUser = new HashMap<>();
+
+    private final Map<Long, Long> droppedMillisByList = new HashMap<>();
 
     private final LongPredicate isListInUse;
     private final Long2ObjectMap<Catalog.Live> liveByList;
@@ -161,6 +171,9 @@ final class Changes {
     /** The same bytes come out however often a batch is applied. The batch's own entries have passed the erasures already. */
     byte[] applyTo(long user, byte[] profile) {
         List<Entry> added = touch(user);
+        if (profile.length / Profile.ENTRY_BYTES + added.size() > Profile.MOST_ENTRIES / 2) {
+            dropAdditionsPastShares(user, profile, added);
+        }
         List<Entry> entries = new ArrayList<>(added);
         Set<Long> erasedTails = erasedTailsByUser.getOrDefault(user, Set.of());
         for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
@@ -203,6 +216,42 @@ final class Changes {
         ByteBuffer out = ByteBuffer.allocate(kept.size() * Profile.ENTRY_BYTES);
         kept.forEach(entry -> out.putLong(entry.head).putLong(entry.tail));
         return out.array();
+    }
+
+    /** The date of each live list's latest addition for which {@link #applyTo} found no room in a profile. */
+    Map<Long, Long> droppedMillisByList() {
+        return droppedMillisByList;
+    }
+
+    /** A stored member always stays, since it could be gone before its list is marked. */
+    private void dropAdditionsPastShares(long user, byte[] profile, List<Entry> added) {
+        Set<Long> lists = new HashSet<>();
+        for (int at = 0; at < profile.length; at += Profile.ENTRY_BYTES) {
+            var entry = new Entry(Profile.headAt(profile, at), Profile.tailAt(profile, at));
+            if (Profile.keptHours(entry.head) == 0 && !isErased(entry, user) && !hasExpired(entry)) {
+                lists.add(entry.head);
+            }
+        }
+        var countByOwner = new Int2IntOpenHashMap();
+        lists.stream()
+                .map(list -> liveByList.get(list.longValue()))
+                .filter(Objects::nonNull)
+                .forEach(live -> countByOwner.addTo(live.owner(), 1));
+        for (Iterator<Entry> each = added.iterator(); each.hasNext(); ) {
+            Entry entry = each.next();
+            Catalog.Live live = liveByList.get(entry.head);
+            if (live == null || lists.contains(entry.head) || hasExpired(entry)) {
+                continue;
+            }
+            int left = Profile.MOST_ENTRIES - ENTRIES_FOR_WINS - lists.size();
+            if (countByOwner.get(live.owner()) < TIMES_LEFT * left) {
+                lists.add(entry.head);
+                countByOwner.addTo(live.owner(), 1);
+            } else {
+                each.remove();
+                droppedMillisByList.merge(entry.head, Profile.wallMillis(entry.tail), Math::max);
+            }
+        }
     }
 
     /** Drops the oldest wins of the keys that have most, and marks the oldest that each of them keeps. No list is dropped. */

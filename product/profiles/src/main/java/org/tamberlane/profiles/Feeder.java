@@ -32,6 +32,9 @@ final class Feeder {
 
     private static final Duration HURRIED_SWEEP = Duration.ofMillis(50);
 
+    /** How often {@link Held} is noted while the lists stay the same. */
+    private static final long NOTE_HELD_MILLIS = 10_000;
+
     /** The ledger. */
     interface Source {
         Batch ask(Ask ask) throws IOException, InterruptedException;
@@ -48,6 +51,9 @@ final class Feeder {
     private final ErasureFile erasures;
     private final LastCatalog last;
     private final Supplier<List<String>> exchanges;
+    private final HeldFile heldFile;
+    private Held held;
+    private long digestWhenHeld;
     private Room room;
     private Backlog backlog = new Backlog();
 
@@ -78,6 +84,7 @@ final class Feeder {
             Store store,
             ErasureFile erasures,
             LastCatalog last,
+            HeldFile heldFile,
             Supplier<List<String>> exchanges)
             throws IOException {
         this.region = region;
@@ -85,6 +92,8 @@ final class Feeder {
         this.store = store;
         this.erasures = erasures;
         this.last = last;
+        this.heldFile = heldFile;
+        held = heldFile.read();
         this.exchanges = exchanges;
         Progress stored = store.progress();
         room = new Room(store, stored.dropped());
@@ -128,9 +137,15 @@ final class Feeder {
         }
         boolean seals = renews && batch.hasAllWins();
         Backlog before = backlog.copy();
+        long fromRow = batch.next().epoch() != progress.epoch()
+                ? 0
+                : readsBacklog ? backlog.firstRow(0) : progress.firstShardRow();
         try {
             apply(
-                    room.fit(readsBacklog ? backlogOf(batch) : withoutBacklog(batch), ofLedger),
+                    room.fit(
+                            readsBacklog ? backlogOf(batch) : withoutBacklog(batch),
+                            ofLedger,
+                            addition -> held.has(addition, batch.next().epoch(), fromRow)),
                     renews,
                     seals ? askedNanos + Seal.LIFE.toNanos() : sealedUntilNanos);
         } catch (Store.FullException e) {
@@ -230,6 +245,9 @@ final class Feeder {
         // Bidders go by the old catalog until this batch is written, so its lists stay until the next.
         var listsInUse = new LongOpenHashSet();
         Stream.concat(inForce.items().stream(), ofLedger.items().stream()).forEach(item -> listsInUse.add(item.list()));
+        if (room.waitingList() != 0) {
+            listsInUse.remove(room.waitingList());
+        }
         var changes = new Changes(
                 batch,
                 tidies ? usersToSweep() : new long[0],
@@ -241,17 +259,17 @@ final class Feeder {
         }
         pruneOtherIds(changes);
         Rewritten changed = rewrite(changes.users(), changes::applyTo);
+        changes.droppedMillisByList().forEach(room::noteDropped);
         Catalog catalog = ofLedger.loadedBefore(
-                        batch.next().serial(),
-                        batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY)
-                // A list that has no room beside the one that it replaces gets that one's.
-                .withoutAudienceOf(room.waitingList(), ofLedger);
+                batch.next().serial(),
+                batch.next().epoch() == progress.epoch() ? inForce.at(batch.wallMillis()) : Catalog.EMPTY);
         Progress stored = stored(batch.next());
         Catalog marked = catalog.lackingMembersOf(
                 list -> stored.dropped().containsKey(list) || backlog.isLate(list, batch.wallMillis()));
+        long digest = marked.digest();
         var seal = new Seal(
                 batch.fingerprint(),
-                marked.digest(),
+                digest,
                 batch.wallMillis(),
                 batch.mayLackErasures(),
                 System.nanoTime(),
@@ -270,6 +288,25 @@ final class Feeder {
         inForce = catalog;
         hasWritten = true;
         sealedUntilNanos = untilNanos;
+        if (batch.hasAllWins()
+                && backlog.isEmpty()
+                && batch.wallMillis() > 0
+                && !catalog.live().isEmpty()) {
+            noteHeld(stored, digest, batch.wallMillis());
+        }
+    }
+
+    /** Later additions come after the same uploads in a rebuild as they did here, so a note may be some seconds old. */
+    private void noteHeld(Progress stored, long digest, long wallMillis) {
+        if (digest != digestWhenHeld || Math.abs(wallMillis - held.wallMillis()) >= NOTE_HELD_MILLIS) {
+            held = new Held(
+                    stored.epoch(),
+                    stored.firstShardRow(),
+                    wallMillis,
+                    stored.dropped().keySet());
+            digestWhenHeld = digest;
+            heldFile.write(held);
+        }
     }
 
     /** This is written first, since an erased user's links are all that leads to their wins under other ids. */

@@ -116,6 +116,7 @@ final class ProfilesService implements Service {
                     store,
                     erasures,
                     new LastCatalog(node.self().dataDir().resolve("lists")),
+                    new HeldFile(node.self().dataDir().resolve("held")),
                     () -> node.fleet().exchanges().stream()
                             .map(ExchangeConfig::name)
                             .toList());

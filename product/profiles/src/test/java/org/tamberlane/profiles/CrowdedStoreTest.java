@@ -7,7 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,8 @@ class CrowdedStoreTest implements Feeder.Source {
 
     private final List<Batch.Impression> log = new ArrayList<>();
     private final List<Members> pages = new ArrayList<>();
+    private final List<Catalog.Live> live = new ArrayList<>(
+            List.of(new Catalog.Live(FLOOD, TTL, 0, false, 1), new Catalog.Live(QUIET, TTL, 0, false, 1)));
     private Catalog.Item upload = new Catalog.Item(3, Audience.EXPIRED, 3);
     private long now = 1_000_000;
     private long lastUser;
@@ -104,19 +108,104 @@ class CrowdedStoreTest implements Feeder.Source {
     }
 
     @Test
-    void aReplacementThatHasNoRoomBesideTheOldListTakesItsPlace() throws Exception {
+    void aReplacementThatHasNoRoomBesideTheOldListWaitsAndTakesNoOthersRoom() throws Exception {
         start(SMALL_HEAP);
-        upload(20);
+        long old = upload(20);
+        Catalog.Item oldItem = upload;
         feedUntil(() -> store.catalog().items().contains(upload));
 
         long first = upload(20);
-        feedUntil(() -> store.catalog().items().size() == 2);
+        feedUntil(() -> countWithProfiles(first, 1) == 1);
+        feedUntil(() -> countWithProfiles(first, 20 * Members.MOST) == 0);
         long winner = append(WIN, 1);
-        feeder.feed();
+        long quiet = append(QUIET, 5_000);
+        feedUntil(this::hasWholeLog);
         assertThat(countWithProfiles(winner, 1)).isEqualTo(1);
+        assertThat(countWithProfiles(quiet, 5_000)).isEqualTo(5_000);
+        assertThat(store.catalog().items()).contains(oldItem);
+        assertThat(countWithProfiles(old, 20 * Members.MOST)).isEqualTo(20 * Members.MOST);
+    }
 
+    @Test
+    void aListThatHasWaitedIsLoadedWholeOnceThereIsRoom() throws Exception {
+        start(SMALL_HEAP);
+        append(FLOOD, 80_000);
+        feedUntil(this::hasWholeLog);
+        long first = upload(20);
+        feedUntil(() -> countWithProfiles(first, 1) == 1);
+        feedUntil(() -> countWithProfiles(first, 1) == 0);
+
+        now += TTL;
         feedUntil(() -> store.catalog().items().contains(upload));
         assertThat(countWithProfiles(first, 20 * Members.MOST)).isEqualTo(20 * Members.MOST);
+    }
+
+    @Test
+    void oneAdvertisersManyListsLeaveRoomForAnothersAndForAnUpload() throws Exception {
+        start(SMALL_HEAP);
+        append(FLOOD, 110_000);
+        for (int i = 0; i < 18; i++) {
+            append(newList(1), 2_000);
+        }
+        feedUntil(this::hasWholeLog);
+
+        long other = newList(2);
+        long member = append(other, 500);
+        upload(1);
+        feedUntil(() -> hasWholeLog() && store.catalog().items().contains(upload));
+        assertThat(countWithProfiles(member, 500)).isEqualTo(500);
+        assertThat(lacking()).contains(FLOOD).doesNotContain(other);
+    }
+
+    @Test
+    void aRebuildBringsBackTheMembersThatCameBeforeALargeUpload() throws Exception {
+        start(SMALL_HEAP);
+        long first = append(QUIET, 86_000);
+        feedUntil(this::hasWholeLog);
+        upload(7);
+        feedUntil(() -> store.catalog().items().contains(upload));
+
+        rebuild();
+        assertThat(lacking()).isEmpty();
+        assertThat(countWithProfiles(first, 86_000)).isEqualTo(86_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRebuildLetsNoFloodTakeTheRoomOfTheListsThatFollowIt(boolean wasFed) throws Exception {
+        start(SMALL_HEAP);
+        append(QUIET, 1);
+        now += 10_000;
+        feedUntil(this::hasWholeLog);
+        now++;
+        append(FLOOD, 200_000);
+        long quiet = append(QUIET, 500);
+        if (wasFed) {
+            feedUntil(this::hasWholeLog);
+        }
+
+        rebuild();
+        assertThat(lacking()).containsExactly(FLOOD);
+        assertThat(countWithProfiles(quiet, 500)).isEqualTo(500);
+    }
+
+    @Test
+    void oneAdvertisersListsLeaveRoomInAProfileAndThoseThatLoseItAreMarked() throws Exception {
+        start(1 << 30);
+        long user = append(WIN, 1);
+        for (int i = 0; i < 4_100; i++) {
+            log.add(new Batch.Impression(user, newList(1), Profile.tail(now, 0), 1, 0));
+        }
+        long other = newList(2);
+        log.add(new Batch.Impression(user, other, Profile.tail(now, 0), 1, 0));
+        feedUntil(this::hasWholeLog);
+
+        byte[] profile = store.read(new long[] {user})[0];
+        List<Long> heads = IntStream.range(0, profile.length / Profile.ENTRY_BYTES)
+                .mapToObj(entry -> Profile.headAt(profile, entry * Profile.ENTRY_BYTES))
+                .toList();
+        assertThat(heads).hasSizeBetween(3_000, Profile.MOST_ENTRIES - 200).contains(WIN, other);
+        assertThat(lacking()).hasSize(4_102 - heads.size()).doesNotContainAnyElementsOf(heads);
     }
 
     private void start(long heapBytes) throws Exception {
@@ -127,7 +216,14 @@ class CrowdedStoreTest implements Feeder.Source {
     }
 
     private void restartFeeder() throws IOException {
-        feeder = new Feeder("east", this, store, erasures, new LastCatalog(dir.resolve("lists")), List::of);
+        feeder = new Feeder(
+                "east",
+                this,
+                store,
+                erasures,
+                new LastCatalog(dir.resolve("lists")),
+                new HeldFile(dir.resolve("held")),
+                List::of);
     }
 
     private void feedUntil(BooleanSupplier isDone) throws Exception {
@@ -162,6 +258,17 @@ class CrowdedStoreTest implements Feeder.Source {
         return lastUser - users + 1;
     }
 
+    private long newList(int owner) {
+        live.add(new Catalog.Live(Profile.keyOf("live " + live.size()), TTL, 0, false, owner));
+        return live.getLast().list();
+    }
+
+    private void rebuild() throws Exception {
+        store = new OwnStore(SMALL_HEAP);
+        restartFeeder();
+        feedUntil(() -> hasWholeLog() && store.catalog().items().contains(upload));
+    }
+
     private long upload(int count) {
         long first = lastUser + 1;
         upload = new Catalog.Item(3, Profile.keyOf("list " + first), upload.serial() + 1);
@@ -185,10 +292,10 @@ class CrowdedStoreTest implements Feeder.Source {
         boolean isLoaded = endPage == pages.size();
         var next = new Progress(
                 1, List.of((long) endRow), 0, upload.serial() + (isLoaded ? 1 : 0), isLoaded ? 0 : endPage);
-        var catalog = new Catalog(
-                List.of(new Catalog.Item(1, FLOOD, 1), new Catalog.Item(2, QUIET, 2), upload),
-                PartialCaps.NONE,
-                List.of(new Catalog.Live(FLOOD, TTL, 0, false), new Catalog.Live(QUIET, TTL, 0, false)));
+        List<Catalog.Item> items = Stream.concat(
+                        live.stream().map(each -> new Catalog.Item(each.list(), each.list(), 1)), Stream.of(upload))
+                .toList();
+        Catalog catalog = Catalog.decode(new Catalog(items, PartialCaps.NONE, live).encode());
         return new Batch(
                 0,
                 "",

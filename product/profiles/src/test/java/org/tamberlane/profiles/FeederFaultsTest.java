@@ -263,7 +263,14 @@ class FeederFaultsTest implements Feeder.Source, Store {
     }
 
     private Feeder newFeeder() throws IOException {
-        return new Feeder("east", this, this, erasures, new LastCatalog(dir.resolve("lists")), () -> List.of("one"));
+        return new Feeder(
+                "east",
+                this,
+                this,
+                erasures,
+                new LastCatalog(dir.resolve("lists")),
+                new HeldFile(dir.resolve("held")),
+                () -> List.of("one"));
     }
 
     private static Progress at(long winRow) {

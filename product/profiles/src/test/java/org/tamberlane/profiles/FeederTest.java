@@ -57,7 +57,7 @@ class FeederTest implements Feeder.Source {
             erasures.markKnownTo(LOADING.epoch());
             var last = new LastCatalog(dir.resolve("lists"));
             last.write(lastInForce);
-            new Feeder("east", this, store, erasures, last, List::of).feed();
+            new Feeder("east", this, store, erasures, last, new HeldFile(dir.resolve("held")), List::of).feed();
         }
         return store.catalog();
     }

@@ -3,6 +3,7 @@ package org.tamberlane.ledger.users;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -303,6 +304,8 @@ public final class UserFeed {
                         .distinct()
                         .sorted()
                         .toList());
+        boolean tellsOwners = books.state().timeline().format() >= Format.LIST_OWNERS;
+        Map<String, Integer> owners = new HashMap<>();
         var catalog = new Catalog(
                 audiences.stream()
                         .map(each ->
@@ -315,7 +318,10 @@ public final class UserFeed {
                                 live.list(),
                                 live.ttlMillis(),
                                 live.floorMillis(),
-                                live.mayLackMembers(books.state().timeline().wallMillis())))
+                                live.mayLackMembers(books.state().timeline().wallMillis()),
+                                tellsOwners
+                                        ? owners.computeIfAbsent(live.advertiser(), _ -> owners.size() + 1)
+                                        : Catalog.Live.NO_OWNER))
                         .toList());
         List<Batch.Impression> impressions = new ArrayList<>();
         Set<Batch.ErasedEntry> erased = new LinkedHashSet<>();

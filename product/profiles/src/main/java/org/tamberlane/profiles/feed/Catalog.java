@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tamberlane.books.users.Audience;
 import org.tamberlane.campaign.PartialCaps;
 import org.tamberlane.escrow.wire.Format;
@@ -34,6 +35,10 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
                     .number(live.floorMillis)
                     .flag(live.mayLackMembers),
             in -> new Live(in.number(), in.amount(), in.amount(), in.flag()));
+
+    /** Of each live list, unless none is told. */
+    private static final Tag<List<Integer>> OWNERS =
+            Tag.ofList(3, (out, owner) -> out.number(owner), WireReader::index);
 
     public Catalog(List<Item> items, PartialCaps partial) {
         this(items, partial, List.of());
@@ -61,8 +66,19 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
     /**
      * @param floorMillis no addition up to this date counts
      * @param mayLackMembers then it blocks everybody
+     * @param owner the same for one advertiser's lists within a catalog, or {@link #NO_OWNER} before {@link Format#LIST_OWNERS}
      */
-    public record Live(long list, long ttlMillis, long floorMillis, boolean mayLackMembers) {
+    public record Live(long list, long ttlMillis, long floorMillis, boolean mayLackMembers, int owner) {
+        public static final int NO_OWNER = 0;
+
+        public Live(long list, long ttlMillis, long floorMillis, boolean mayLackMembers) {
+            this(list, ttlMillis, floorMillis, mayLackMembers, NO_OWNER);
+        }
+
+        private Live ownedBy(int advertiser) {
+            return new Live(list, ttlMillis, floorMillis, mayLackMembers, advertiser);
+        }
+
         /** @param wallMillis the books', or zero while they await the time */
         public boolean hasExpired(long addedMillis, long wallMillis) {
             return addedMillis <= Math.max(floorMillis, wallMillis - ttlMillis);
@@ -114,20 +130,6 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
                 live);
     }
 
-    /** The audience of that list is then unknown, whichever list this one has for it. Zero names none. */
-    public Catalog withoutAudienceOf(long list, Catalog newer) {
-        Set<Long> audiences = newer.items.stream()
-                .filter(item -> item.list == list && list != Audience.EXPIRED)
-                .map(Item::audience)
-                .collect(Collectors.toSet());
-        return new Catalog(
-                items.stream()
-                        .filter(item -> !audiences.contains(item.audience))
-                        .toList(),
-                partial,
-                live);
-    }
-
     public Catalog lackingMembersOf(LongPredicate lists) {
         return new Catalog(
                 items,
@@ -137,7 +139,8 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
                                 each.list,
                                 each.ttlMillis,
                                 each.floorMillis,
-                                each.mayLackMembers || lists.test(each.list)))
+                                each.mayLackMembers || lists.test(each.list),
+                                each.owner))
                         .toList());
     }
 
@@ -157,7 +160,11 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
         if (items.stream().anyMatch(item -> item.endsWallMillis != 0)) {
             items.forEach(item -> fields.number(item.endsWallMillis));
         }
-        byte[] rest = fields.tagged(PARTIAL, partial).tagged(LIVE, live).toBytes();
+        boolean hasOwners = live.stream().anyMatch(each -> each.owner != Live.NO_OWNER);
+        byte[] rest = fields.tagged(PARTIAL, partial)
+                .tagged(LIVE, live)
+                .tagged(OWNERS, hasOwners ? live.stream().map(Live::owner).toList() : List.of())
+                .toBytes();
         return ByteBuffer.allocate(Long.BYTES + rest.length)
                 .putLong(UUID.nameUUIDFromBytes(rest).getLeastSignificantBits())
                 .put(rest)
@@ -174,6 +181,14 @@ public record Catalog(List<Item> items, PartialCaps partial, List<Live> live) {
                                 .map(item -> new Item(item.audience, item.list, item.serial, fields.amount()))
                                 .toList(),
                 fields.tagged(PARTIAL),
-                fields.tagged(LIVE));
+                withOwners(fields.tagged(LIVE), fields.tagged(OWNERS)));
+    }
+
+    private static List<Live> withOwners(List<Live> live, List<Integer> owners) {
+        return owners.isEmpty()
+                ? live
+                : IntStream.range(0, live.size())
+                        .mapToObj(i -> live.get(i).ownedBy(owners.get(i)))
+                        .toList();
     }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.tamberlane.campaign.Profile;
 import org.tamberlane.escrow.flow.Lane;
 import org.tamberlane.escrow.wire.WireWriter;
 import org.tamberlane.node.link.Link;
@@ -56,6 +57,11 @@ public final class OwnStore implements Store, LinkListener {
     @Override
     public Memory memory() {
         return new Memory(mostBytes, bytes);
+    }
+
+    @Override
+    public int newProfileBytes() {
+        return BYTES_A_PROFILE + Profile.ENTRY_BYTES;
     }
 
     @Override

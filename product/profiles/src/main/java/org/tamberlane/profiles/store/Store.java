@@ -52,6 +52,11 @@ public interface Store extends AutoCloseable {
         return Memory.UNLIMITED;
     }
 
+    /** What a new profile of one entry takes, or a little more. */
+    default int newProfileBytes() {
+        return 128;
+    }
+
     byte[][] read(long[] users) throws IOException;
 
     /** Throws if the store has lost or gained a write since it was opened. It must then be opened again. */
