@@ -8,11 +8,9 @@
 
 **Fix.** `AdvertiserNames` judges a name that no campaign, order or record has. It may hold only letters, marks, numbers, punctuation, symbols and plain spaces, and may not differ from a stored name, or from an earlier row's, only in letter case. Each shard keeps its names in one sorted set, which is rebuilt from a snapshot, so no format changed. The console asked a question in one such case, which went, since the write is now refused.
 
-Two new spellings that are first written at the same moment can both pass, as can one whose twin is in a shard that the node can't hear. Nothing orders two shards, and one shard's outage must not stop new campaigns in the others. Letters of two scripts that look alike are not compared.
+Two new spellings that were first written at the same moment could both pass, which has [its own entry](bug-two-new-spellings-at-once.md). Letters of two scripts that look alike are not compared.
 
-A second tester, also a model, measured that race. With two nodes and two shards, both spellings were stored in 19 of 20 pairs, and in none when one write followed the other. So a tool that creates campaigns in parallel meets it easily, though one import does not. `review_two_new_spellings_at_once` shows it, as an expected failure. A fix needs one shard to hand out new names. Looking again after the commit is not enough, since a record can't be deleted and a deleted campaign's id is lost.
-
-That tester also found that `Acme  Inc`, with two spaces, passed beside `Acme Inc`, and a page shows them alike. A new name with two spaces in a row is now refused, which `AdvertiserNamesTest` shows.
+A second tester, also a model, found that `Acme  Inc`, with two spaces, passed beside `Acme Inc`, and a page shows them alike. A new name with two spaces in a row is now refused, which `AdvertiserNamesTest` shows.
 
 **Tests.** `AdvertiserNamesTest`, and `user_lookalike_advertiser_escapes_balance`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** `Room` holds back the pages that would pass nine tenths of the memory, and the wins go on. The list that such a page replaces goes out of force, and the sweep takes up to 16 steps with each batch until the page fits. The audience is unknown meanwhile, so it matches nobody and blocks everybody.
 
+That weakened a promise, so the old list [now stays](bug-lists-compete-for-a-stores-room.md#a-replacement-took-the-old-list-out-of-force), and the new one waits.
+
 **A wrong turn.** Zero stood for no waiting list, and is also the number of an expired one, whose audience would have become unknown. `CrowdedStoreTest` starts with such a list.
 
 **Tests.** `CrowdedStoreTest`, and `users_replaced_list_jams_own_store`.

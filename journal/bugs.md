@@ -581,7 +581,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-late-addition-revives-erased-user](bug-late-addition-revives-erased-user.md) | A late addition brought an erased user back |
 | [bug-late-erasure-lifts-live-block](bug-late-erasure-lifts-live-block.md) | A late erasure lifted a live block |
 | [bug-ledger-node-does-not-leave](bug-ledger-node-does-not-leave.md) | A ledger node hung in its stop, or stayed after its replacement |
-| [bug-lists-compete-for-a-stores-room](bug-lists-compete-for-a-stores-room.md) | Lists still compete for a store's room |
+| [bug-lists-compete-for-a-stores-room](bug-lists-compete-for-a-stores-room.md) | Lists competed for a store's room |
 | [bug-log-report-takes-unpriced-repeat](bug-log-report-takes-unpriced-repeat.md) | The manual's report from the auction log priced a win at its bid |
 | [bug-lookalike-advertiser-escapes-balance](bug-lookalike-advertiser-escapes-balance.md) | A sheet's `Acme` spent outside acme's balance |
 | [bug-lost-fingerprints-lift-caps](bug-lost-fingerprints-lift-caps.md) | Lost fingerprints let a fleet take another user key |
@@ -611,8 +611,10 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-starved-thread-makes-garbage](bug-starved-thread-makes-garbage.md) | A starved request thread made garbage |
 | [bug-stop-on-small-disk-lifts-block](bug-stop-on-small-disk-lifts-block.md) | A stop on a nearly full disk dropped pixels and marked no audience |
 | [bug-token-takes-audience-that-another-names](bug-token-takes-audience-that-another-names.md) | A limited token made an audience that another advertiser's campaign named |
+| [bug-two-new-spellings-at-once](bug-two-new-spellings-at-once.md) | Two spellings of a new advertiser were both stored |
+| [bug-unprepared-day-takes-bids-past-midnight](bug-unprepared-day-takes-bids-past-midnight.md) | A campaign that could not prepare its midnight went on bidding for the old day |
 | [bug-unclaimed-wins-written-off](bug-unclaimed-wins-written-off.md) | Timely wins were written off though their bidder was back in time |
-| [bug-version-lets-erased-member-back](bug-version-lets-erased-member-back.md) | A version does not keep an erased member out of a live audience |
+| [bug-version-lets-erased-member-back](bug-version-lets-erased-member-back.md) | A version did not keep an erased member out of a live audience |
 | [bug-vote-on-full-disk](bug-vote-on-full-disk.md) | A vote on a full disk cost a node its whole log |
 | [bug-waiting-wins-past-the-limit](bug-waiting-wins-past-the-limit.md) | Past 50,000 waiting wins, a final day's wins stayed written off |
 | [bug-way-back-strands-spool](bug-way-back-strands-spool.md) | One spooled win with fees stranded the others after the way back |

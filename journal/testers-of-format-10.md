@@ -25,7 +25,6 @@ Of the 106 scripts that earlier testers wrote for 0.4.0-beta.2, ten passed on th
 - `&amp;` in a `click_url` gets no warning, a `www.` domain allows no click to the bare one, and `gpp_sid: "2,6"` leaves its macro empty.
 - A pixel with `?cb=123gdpr=1`, which lacks an ampersand, tracks its visitor.
 - `Straße` and `STRASSE` pass as two advertisers, and months past the 25th read as empty.
-- Fresh seed 189011047141520 of `WRONG_DATE` failed once among some 700, and passes before these fixes. A bid about 19 ms after midnight is booked to the old day, where that check allows no lag and the simulator's manual allows 0.25 s. It is not settled which is wrong.
 - A bidder's death before `ledger upgrade` is not recorded, so a later loss might hold its money past promise 4.
 - Models may be skipped when a nearly full bidder restarts, and a renewed certificate may be refused for an expired extra one in its chain.
 - A pixel's redirect probably gets 403 at a bidder of an earlier release.
