@@ -3,7 +3,7 @@ package org.tamberlane.books.users;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +21,7 @@ final class SampleIndex {
     private final List<BitSet> placesByBucket =
             Stream.generate(BitSet::new).limit(BUCKETS).toList();
     private final List<@Nullable LiveList> lists = new ArrayList<>();
-    private final Map<LiveList, Integer> placeByList = new IdentityHashMap<>();
+    private final Map<LiveList, Integer> placeByList = new HashMap<>();
     private long marks;
 
     SampleIndex(Collection<LiveList> all) {
