@@ -229,6 +229,7 @@ public final class ClientSocket {
     public void send(byte[] bytes, int from, int to) {
         ByteBuffer wire = encode(bytes, from, to);
         if (wire != null) {
+            window.count(wire.limit());
             write(wire);
         }
     }
@@ -250,6 +251,10 @@ public final class ClientSocket {
         if (wire == null) {
             return false;
         }
+        if (wire.limit() > onWire(to - from)) { // TLS has put a ticket or a new key ahead of them.
+            sendByNanos = deadlineNanos - wireDelayNanos(wire.limit());
+        }
+        window.count(wire.limit());
         int sentBytes = guard.sendBefore(sendByNanos, nowNanos, fd, thread.wireAddress(), wire.limit());
         boolean broken = sentBytes > 0 ? sentBytes < wire.limit() : tls != null && !tls.takeBack(bytes, from, to, wire);
         if (broken) {
@@ -260,14 +265,15 @@ public final class ClientSocket {
 
     /** How long after a send of so many bytes their end would leave. It is longer than any deadline if nothing says when. */
     public long sendDelayNanos(int length) {
-        if (unsent != null) {
-            return SendWindow.NEVER;
-        }
-        if (window.isKnownToFit(onWire(length))) {
+        return unsent == null ? wireDelayNanos(onWire(length)) : SendWindow.NEVER;
+    }
+
+    private long wireDelayNanos(int wireBytes) {
+        if (window.isKnownToFit(wireBytes)) {
             return 0;
         }
         thread.tcp.read(fd);
-        return window.delayNanos(onWire(length), thread.tcp);
+        return window.delayNanos(wireBytes, thread.tcp);
     }
 
     private int onWire(int length) {
@@ -292,7 +298,6 @@ public final class ClientSocket {
             return null;
         }
         roomBytes = Math.max(0, roomBytes - costOf(to - from));
-        window.count(onWire(to - from));
         if (tls == null) {
             return thread.wire(to - from).put(bytes, from, to - from).flip();
         }

@@ -8,7 +8,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.tamberlane.http.linux.Libc;
@@ -25,17 +28,10 @@ class ClientSocketTest {
     /** The deadlines rise by steps that are shorter than the encryption takes, so some fall inside it. */
     @Test
     void aDeadlineThatPassesDuringEncryptionLeavesTheSessionWhole() throws Exception {
-        var certificate = new CertificateBuilder()
-                .subject("CN=localhost")
-                .setIsCertificateAuthority(true)
-                .buildSelfSigned();
-        var tls = new TlsServer(
-                certificate.getCertificatePathList(), certificate.getKeyPair().getPrivate());
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        TlsServer tls = tlsServer();
         var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         try (var thread = new SocketThread();
-                Socket client = context.getSocketFactory()
+                Socket client = trustingSockets()
                         .createSocket(
                                 server.address().getAddress(), server.address().getPort())) {
             client.setReceiveBufferSize(2 * BID.length);
@@ -69,6 +65,53 @@ class ClientSocketTest {
         } finally {
             Libc.close(server.fd());
         }
+    }
+
+    @Test
+    void theTicketThatGoesWithTheFirstAnswerCountsAgainstTheClientsWindow() throws Exception {
+        TlsServer tls = tlsServer();
+        var server = ListeningSocket.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        try (var thread = new SocketThread();
+                var client = (SSLSocket) trustingSockets().createSocket()) {
+            client.setReceiveBufferSize(8192);
+            client.connect(server.address());
+            assertThat(thread.openGuard(false)).isPresent();
+            var handshake = new FutureTask<>(() -> {
+                client.startHandshake();
+                return true;
+            });
+            Thread.ofPlatform().daemon().start(handshake);
+            ClientSocket socket = accept(server, tls, thread);
+            assertThat(handshake.get()).isTrue();
+
+            int fitting = BID.length;
+            while (socket.sendDelayNanos(fitting) == SendWindow.NEVER) {
+                fitting -= 10;
+            }
+            assertThat(socket.sendBefore(System.nanoTime() + TimeUnit.MINUTES.toNanos(1), BID, 0, fitting))
+                    .isFalse();
+            socket.send(NO_BID, 0, NO_BID.length);
+            socket.endOutput();
+            assertThat(client.getInputStream().readAllBytes()).isEqualTo(NO_BID);
+            Libc.close(socket.fd);
+        } finally {
+            Libc.close(server.fd());
+        }
+    }
+
+    private static TlsServer tlsServer() throws Exception {
+        var certificate = new CertificateBuilder()
+                .subject("CN=localhost")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        return new TlsServer(
+                certificate.getCertificatePathList(), certificate.getKeyPair().getPrivate());
+    }
+
+    private static SSLSocketFactory trustingSockets() throws Exception {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        return context.getSocketFactory();
     }
 
     private static ClientSocket accept(ListeningSocket server, TlsServer tls, SocketThread thread) throws Exception {
