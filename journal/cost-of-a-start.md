@@ -51,6 +51,9 @@ With a whole processor each, in turns, the old build took 23.6 to 24.2 s in six 
 
 Compiling the links' code sooner, which came at the same time, adds more to a start than this saves. Side by side, a start took 27.9 s with neither, 32.9 with that alone, and 29.2 with both. All the figures above are without it.
 
+The remaining figures have both changes. `lab/measure/first-requests` gave 7.4, 1.1 and 1.5 ms for a first banner, video and native request, against 8.8, 1.0 and 1.7 for `cfa92099`, in one run.
+In `lab/measure/start-up` on four processors, a ledger node, a broker and a bidder at once took 48, 45 and 52 CPU-seconds, against 49, 53 and 53 without this entry's options. We did not time 400,000 campaigns again.
+
 ## Wrong guesses
 
 - **That one large thing was compiled in vain.** The largest was 0.36 s, for the JDK's writer of stack maps. The rest is a tail of 2,000 methods at 4 ms each.

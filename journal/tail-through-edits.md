@@ -66,6 +66,28 @@ Linux lets a thread ask for a shorter time slice, with which it takes a processo
 
 The waits did not fall, so nothing was built. Each node has a session, and so a share of the processors, of its own, and a thread that needs 60% of one is then over its share. That is an inference.
 
+## With the bidder apart, and a generator that makes no edit
+
+Later we gave a bidder two processors and `lab/measure/flood.c` a third. One ledger node, a broker and the script that sent the edits shared a fourth, so each edit reached the bidder over about three seconds. The host's other 28 processors were overloaded. We read the request thread's `schedstat`, and the logs of safepoints and deoptimisations, each second.
+
+| Requests a second; the thread's share of a processor | Build | Worst p99 in the price edit, ms | In the edit of end times | In a quiet second, from the fifth on |
+|---|---|---|---|---|
+| 18,000; 42% | `cfa92099` | 10 | 10 | 10 |
+| 34,000; 68% | `cfa92099` | 17 | 14 | 21 |
+| 30,000; 60 to 70% | `cfa92099` | 22, 28, 18 | 26, 10, 19 | 16, 18, 24 |
+| The same, in turns | With price edits rehearsed | 20, 23, 16 | 24, 19, 24 | 17, 11, 12 |
+
+**So the target of 15 ms is met at 42% and missed at 60 to 70%,** by about as much as this host's quiet seconds miss it. What holds the request thread:
+
+- **No part of the edit runs on it.** Its CPU time rose by a tenth at most.
+- **Pauses.** The two edits have four to six young collections, of 3 to 16 ms. We read the phases of one of 10 ms, and 8.5 were copying. A nap makes a quiet p99 up to 10 ms, so one such pause is enough.
+- **The other processor.** In the worst second it waited 100 ms for one, where a quiet second has 5 to 30. The optimising compiler took 320 ms of that second, and the links 100.
+- **Deoptimisation.** The rehearsal had never changed a price, so the first real change threw away `Lists.search` and `Slices.reserve` in three runs of three. It now moves half of its prices a little in each act but the first, and lets the index lag for 200 ms. Neither was thrown away in three runs since, and the start costs the same. The gain in p99, if any, is within the noise. `Prices.isOverdue` and `Reservations.noteRefusal` still went in two runs of three each, we suppose on races that one thread can't rehearse.
+
+Our first version lagged in the first act too, before the campaigns were indexed. A quick rehearsal then made no bid at all, which `RehearsalTest` caught.
+
+One run of `bench --scenario latency --capacity 13000` with everything on those four processors had a worst second of 155 ms. Its median answer took 32 ms, so it shows a full machine, and nothing about edits.
+
 ## Wrong guesses
 
 - **Deoptimisation.** The first edit does throw away compiled code in `Prices.isOverdue`, `Slices.reserve`, `Permit.isSuperseded`, `FundedSlots.recheck` and `Slots.remove`. A first run without speculation seemed to halve the tail. The table above showed that it does not.
