@@ -19,6 +19,6 @@ An audience is still split into lines and not by `CsvRows`: it has one column, a
 
 **Tests.** `ModelFileTest`, `BillTest`, `CsvTest` and `IdFileTest`, and the six scripts that first showed it. Small samples of all four kinds were also rewritten in 236 ways, as spreadsheets and editors save them. That found three more faults, which are fixed: a model stored a `Total` row as a property, a factor in full-width digits was refused, and so was an id before empty cells. A column that a campaign, a model or an audience does not know is still refused, on purpose.
 
-**Wrong guesses.** The first form checked the encoding of a model's titles too. It also ran the patterns for labels on every bid, and a bill of a million rows took 8 to 11 s where it had taken 5 to 6.5. A row that starts with a bid's id now skips them.
+**Wrong guesses.** The first form checked the encoding of a model's titles too. It also ran the patterns for labels on every bid, and a bill of a million rows took 8 to 11 s where it had taken 5 to 6.5. A row that has a bid's id now skips them.
 
-**Cost.** One more library, of 0.6 MB. TIMES
+**Cost.** One more library, of 0.6 MB. On a busy machine, in two runs each, a bill of a million rows now takes 2.3 to 2.8 s and took 5.0 to 6.0. A model of as many takes 4.5 to 4.6 s and took 3.2 to 4.2. Two million ids take 1.4 to 1.6 s, as before, and 50,000 campaigns 5.2 to 6.0 s, from 5.1 to 5.4.

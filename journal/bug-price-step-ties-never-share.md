@@ -12,4 +12,4 @@ Our first design would have broken the rule that an agreed price goes to the hig
 
 **Tests.** `CurrencyTest.campaignsWhosePricesRoundToOneStepHaveEqualChances`, with plain, modified and paced prices in two currencies, and `withinAStepAnAgreedPriceStillGoesToTheHighestBidCpm`.
 
-**Cost.** An exchange without a `price_step` pays one comparison for each tie. With one, every posting within the highest step is listed, as equal prices always were. That was not timed.
+**Cost.** An exchange without a `price_step` pays a rounding and a comparison for each tie. With one, every posting within the highest step is listed, as equal prices always were. That was not timed.

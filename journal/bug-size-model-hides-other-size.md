@@ -10,4 +10,4 @@
 
 **Tests.** Two in `PricingTest`, of which four cases failed first. `ReferencePricer` had the same fault, so the property test agreed with it. It now takes the best size.
 
-**Cost.** A campaign with a model looks it up once more for each creative that fits. Of a million requests none was decided otherwise. DUEL
+**Cost.** A campaign with a model looks it up once more for each creative that fits. Of a million requests none was decided otherwise. Its time is not measured: on two processors of a busy machine, `duel` twice failed to start both builds within four minutes.

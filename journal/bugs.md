@@ -569,6 +569,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-expired-days-give-short-total](bug-expired-days-give-short-total.md) | A report left out its expired days, and called the short total final |
 | [bug-failed-export-lifts-block](bug-failed-export-lifts-block.md) | A failed export lifted a block list |
 | [bug-failed-start-throws-log-away](bug-failed-start-throws-log-away.md) | One failed start threw a sound log away at every ledger node |
+| [bug-files-read-in-four-ways](bug-files-read-in-four-ways.md) | A model took rounded ids, and `spend reconcile` passed wrong bills and refused right ones |
 | [bug-final-days-zero-takes-today](bug-final-days-zero-takes-today.md) | Zero prices for a final day's unpriced wins took the next day's budget |
 | [bug-first-write-fails-in-silence](bug-first-write-fails-in-silence.md) | A win's first write failed in silence |
 | [bug-full-bidder-loses-https-wins](bug-full-bidder-loses-https-wins.md) | A full bidder lost most wins that came on new HTTPS connections |
@@ -593,6 +594,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-order-edit-stops-member](bug-order-edit-stops-member.md) | A new budget on an order stopped a member for good |
 | [bug-outage-drops-events](bug-outage-drops-events.md) | An outage dropped clicks, conversions, additions and some wins |
 | [bug-per-second-deal-overbid](bug-per-second-deal-overbid.md) | A deal that was priced by the second was bid above its agreed price |
+| [bug-price-step-ties-never-share](bug-price-step-ties-never-share.md) | Campaigns whose prices round to one step did not share |
 | [bug-promise-check-asks-one-node](bug-promise-check-asks-one-node.md) | The promise check sent a file only to a node that had to refuse it |
 | [bug-refused-removal-changes-a-shard](bug-refused-removal-changes-a-shard.md) | A refused `ledger remove` had already changed a shard |
 | [bug-refused-win-takes-groups-next-day](bug-refused-win-takes-groups-next-day.md) | With two shards, refused wins of a final day took an order's new day |
@@ -603,7 +605,9 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-restore-drops-fees-of-zero-prices](bug-restore-drops-fees-of-zero-prices.md) | After a restore, wins at a price of zero lost their fees for good |
 | [bug-roll-takes-last-bidder](bug-roll-takes-last-bidder.md) | A roll could leave a region with nobody to take wins |
 | [bug-scans-of-a-store-missed-users](bug-scans-of-a-store-missed-users.md) | Scans of a Valkey or Redis missed users |
+| [bug-size-model-hides-other-size](bug-size-model-hides-other-size.md) | A model that priced out a creative's first size hid its others |
 | [bug-slow-erasure-undone-by-rebuild](bug-slow-erasure-undone-by-rebuild.md) | A rebuild undid part of a slow erasure |
+| [bug-small-untrue-answers](bug-small-untrue-answers.md) | Seven answers said what was not so |
 | [bug-spend-crashes-on-old-month](bug-spend-crashes-on-old-month.md) | The command for invoices crashed on an old month |
 | [bug-stale-plan-undoes-confirmed-write](bug-stale-plan-undoes-confirmed-write.md) | A stale write got 200, and undid a confirmed one |
 | [bug-stale-stamp-refuses-timely-win](bug-stale-stamp-refuses-timely-win.md) | A timely win got 410 because its bidder had been cut off |

@@ -1,4 +1,3 @@
-# Expected to fail: of \d+ hold; not
 """Four small answers that differ from the manual. With --control each part takes a near case that is right."""
 
 import gzip

@@ -64,6 +64,16 @@ class LiveAudiencesTest {
     }
 
     @Test
+    void aRepeatThatChangesNothingSucceedsUnderItsOldVersion() {
+        String first = put("a", "acme", "1d").expect(200).text("version");
+        String second = put("a", "acme", "2d", "If-Match", first).expect(200).text("version");
+        assertThat(put("a", "acme", "2d", "If-Match", first).expect(200).text("version"))
+                .isEqualTo(second);
+        put("a", "acme", "3d", "If-Match", first).expect(412);
+        put("a", "other", "2d", "If-Match", first).expect(412);
+    }
+
+    @Test
     void aKeyedRepeatBringsNoErasedUserBack() {
         put("a", "acme", "1d").expect(200);
         add("a", "ann\nbob", "Idempotency-Key", "k").expect(200);

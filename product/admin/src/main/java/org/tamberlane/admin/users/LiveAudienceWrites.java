@@ -66,7 +66,7 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
         long fingerprint = home.hasher().fingerprint();
         var _ = home.nowMillis();
         long key = call.write().key(TextNode.valueOf("live audience " + id + " " + asked));
-        if (!home.read(state -> state.knowsKey(key))) {
+        if (!home.read(state -> state.knowsKey(key)) && !isRepeat(call, asked, fingerprint)) {
             requireSettable(call, asked);
             long version = call.write().version().basedOn(versionOf(id));
             long list = Profile.keyOf(UUID.randomUUID().toString());
@@ -166,6 +166,18 @@ record LiveAudienceWrites(Shards shards, UserShard home, AudienceView view, Addi
                     "the store of %s has no room for more of this audience, which got %,d of these ids; give that store more memory, or delete an audience"
                             .formatted(String.join(", ", full), added));
         }
+    }
+
+    /** Whether its version is stale, and the audience is as it asks. Any other write is committed, so that it fences earlier ones. */
+    private boolean isRepeat(Call call, Asked asked, long fingerprint) {
+        return home.read(state -> !call.write().version().allows(state.users().versionOf(call.id()))
+                && state.users()
+                        .audience(call.id())
+                        .filter(audience -> audience.fingerprint() == fingerprint)
+                        .flatMap(_ -> state.users().liveListOf(call.id()))
+                        .filter(list ->
+                                list.advertiser().equals(asked.advertiser) && list.ttlMillis() == asked.ttl.toMillis())
+                        .isPresent());
     }
 
     private void requireSettable(Call call, Asked asked) {
