@@ -17,3 +17,5 @@
 The bound is about 2 millicores, by our estimate: 29 wake-ups at 30 µs, and 800 slices a second at a few cache misses each.
 
 What could gain is fewer wake-ups, and each way has a price. Renewing five times a second in place of ten would take 0.1 s from every permit and add it to every win's answer. Reading each batch of slices ahead in a short loop could save a third of the first row, which is 1 millicore of the bidder's 150.
+
+[Later](small-bidders.md) nearly half of this turned out to be code that the JVM had not yet optimised.
