@@ -1,12 +1,13 @@
 """A profiles node that is its own store must outlive a live audience that is too large for its heap.
 
-The node has 96 MB, and a million members are added. Capped bids must come back once the audience is deleted.
-With --control it has 512 MB.
+The node has 96 MB, and a million members are sent, of which it may refuse some with 507. Capped bids must come back
+once the audience is deleted. With --control it has 512 MB.
 """
 
 from lib.check import eventually, require, run
 from lib.fleet import SMALL_JVM
-from lib.users import CONTROL, TEXT, capped, filler, new_id, shop
+from lib.users import CONTROL, capped, filler, new_id, shop
+from lib.users_common import try_add
 
 
 def check() -> str:
@@ -19,7 +20,9 @@ def check() -> str:
         fleet.create(capped("once"))
         fleet.api("PUT", "/v1/audiences/flood", {"advertiser": "acme", "member_ttl": "1d"})
         for file in range(10):
-            fleet.api("POST", "/v1/audiences/flood/members", "\n".join(filler(100_000, f"f{file}")).encode(), TEXT)
+            ids = filler(100_000, f"f{file}")
+            is_answered = eventually(lambda: try_add(s, "flood", ids).status in (200, 507), 30)
+            require(is_answered, "a file was neither taken nor refused for want of room")
         eventually(lambda: not s.profiles.is_running(), 15)
         require(s.profiles.is_running(), f"the profiles node exited: {fleet.log(s.profiles)[-200:]}")
         said = fleet.client.call("GET", s.profiles.url + "/readyz").text.strip()
