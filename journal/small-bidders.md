@@ -52,6 +52,8 @@ That saves about 2 CPU-seconds in six minutes, and the links and metrics were st
 
 In that run the request thread took 1.3 µs more with them, which three other runs at equal loads did not show. In `duel` at 24,000 a second it took 1.011 and 1.001 times as long, beside a control's 0.999, and the other threads 7.9 µs in place of 9.5 and 10.1.
 
+The generator of the build with them also counted 3,188 late answers of 858,205, and the other none. Two runs of 30 s, one in each order, had 2,660 and 713 without them, and 1,348 and 2,593 with them. The build named first had more each time. So we blame cold generators that share four processors with everything else, but we did not trace it, and these runs say nothing about latency.
+
 ## What stands in the way
 
 - **The request thread alone takes 39 to 47 µs,** which is the whole aim. The same code takes 28 in a busy bidder. It wakes 100 times a second for requests, and at once for each win.
