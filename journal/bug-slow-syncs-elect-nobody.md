@@ -77,4 +77,4 @@ Each election of three nodes now took one term.
 
 **Cost.** One slow save of a vote, and not two slow syncs, now makes a candidate ask twice and draw a long round. That costs a round trip, or up to 6 s if the voters are silent.
 
-**Still open.** Rounds grow by 6 s at most. A candidate with a quick disk among slow voters does not ask twice, and we did not try that mix.
+**Still open.** Rounds grow by 6 s at most. A candidate with a quick disk among slow voters had [a bug of its own](bug-one-slow-voter-elects-nobody.md).

@@ -591,6 +591,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-old-form-overwrites-colleague](bug-old-form-overwrites-colleague.md) | An old form overwrote a colleague's end, name or labels |
 | [bug-old-receipts-delay-a-repeat](bug-old-receipts-delay-a-repeat.md) | A bidder that woke from a freeze throttled its own bids |
 | [bug-one-pixel-took-the-ration](bug-one-pixel-took-the-ration.md) | One pixel used up the other audiences' ration |
+| [bug-one-slow-voter-elects-nobody](bug-one-slow-voter-elects-nobody.md) | One slow disk among two survivors elected nobody |
 | [bug-order-edit-stops-member](bug-order-edit-stops-member.md) | A new budget on an order stopped a member for good |
 | [bug-outage-drops-events](bug-outage-drops-events.md) | An outage dropped clicks, conversions, additions and some wins |
 | [bug-per-second-deal-overbid](bug-per-second-deal-overbid.md) | A deal that was priced by the second was bid above its agreed price |
