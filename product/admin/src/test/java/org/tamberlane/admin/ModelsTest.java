@@ -30,6 +30,28 @@ class ModelsTest extends ApiTest {
         assertThat(put("m?default=0.25", csv).expect(200).json()).isEqualTo(made.json());
     }
 
+    @Test
+    void keysThatLookDamagedSurviveAnExport() {
+        put("m", """
+                deal,factor
+                ="4.6E+18",0.1
+                ="2027.0",0.2
+                ="none",0.3
+                ="-",0.4
+                ="Total",0.5
+                ="'007",0.6
+                '=1+1,0.7
+                ,0.8
+                """).expect(201);
+        String csv = api.get("/v1/models/m/rows?format=csv").response().body();
+        assertThat(csv.lines()).noneMatch(line -> line.matches("\"?[=-].*"));
+        put("copy", csv).expect(201);
+        assertThat(api.get("/v1/models/copy/rows").lines())
+                .isEqualTo(api.get("/v1/models/m/rows").lines())
+                .extracting(row -> row.path("deal").asText())
+                .containsExactlyInAnyOrder("4.6E+18", "2027.0", "none", "-", "Total", "'007", "=1+1", "");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             country,factor/DEU,0.5/FRA,1.1      | row 3, column factor: must be a number from 0 to 1

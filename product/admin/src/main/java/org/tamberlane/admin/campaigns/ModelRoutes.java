@@ -115,9 +115,10 @@ public final class ModelRoutes {
                 Stream.concat(header.columns().stream().map(ModelColumn::heading), Stream.of("factor"))
                         .toList());
         for (List<String> row : rows) {
-            for (String cell : row) {
-                table.text(cell);
+            for (int i = 0; i < header.columns().size(); i++) {
+                table.text(table.isCsv() ? ModelFile.cell(header.columns().get(i), row.get(i)) : row.get(i));
             }
+            table.text(row.getLast());
         }
         table.finish();
     }

@@ -37,7 +37,7 @@ final class Bill {
 
     private static final Pattern WORD = Pattern.compile("[\\w-]++");
 
-    /** Of those that make a heading, a label or a remark. A bid's id is longer. */
+    /** Of most that make a heading, a label or a remark. A bid's id is longer, and has a digit. */
     private static final int LONGEST_WORD = 15;
 
     /**
@@ -173,11 +173,11 @@ final class Bill {
         String cost = cell(cells, COST);
         boolean adjoinsBids = number == lastBid + 1 || costs.isEmpty();
         boolean mayBeBid = isWord(id) && adjoinsBids && cells.size() == headings.size();
-        return !mayBeBid && !Remarks.mayBeCost(cost) && !Remarks.mayHoldCharge(cells);
+        return !mayBeBid && Damage.ofId(cost) == null && Remarks.isFooter(cells);
     }
 
     private static boolean isBidId(String cell) {
-        return cell.length() > LONGEST_WORD && isWord(cell);
+        return cell.length() > LONGEST_WORD && isWord(cell) && cell.chars().anyMatch(Character::isDigit);
     }
 
     private static boolean isWord(String cell) {
@@ -249,7 +249,8 @@ final class Bill {
 
     private void markCurrency(String id, String ofCost, List<String> cells) {
         String ofColumn = cell(cells, CURRENCY);
-        for (String mark : List.of(ofCost, CURRENCY_MARK.matcher(ofColumn).matches() ? ofColumn : "")) {
+        boolean isMark = CURRENCY_MARK.matcher(ofColumn).matches() || CurrencyMarks.isName(ofColumn);
+        for (String mark : List.of(ofCost, isMark ? ofColumn : "")) {
             if (!mark.isEmpty()) {
                 idsByCurrencyMark.computeIfAbsent(mark, _ -> new HashSet<>()).add(id);
             }

@@ -1,13 +1,12 @@
 package org.tamberlane.admin.cli;
 
+import java.time.Month;
 import java.util.Currency;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tamberlane.campaign.file.FileText;
-import org.tamberlane.campaign.file.Numbers;
-import org.tamberlane.campaign.meaning.Damage;
 
 /** Tells the text around a bill's table, such as titles and footers, from rows that may bill something. */
 final class Remarks {
@@ -32,10 +31,26 @@ final class Remarks {
             "\\d[.,]\\d\\d(?!\\d)|\\b0[.,]\\d|%1$s\\h?-?\\d|\\d\\h?(?:%1$s|(?i:dollars?|euros?)\\b|%2$c(?!\\p{L}))"
                     .formatted(CURRENCY, FileText.UNREADABLE));
 
-    private static final Pattern STARTS_AS_NUMBER = Pattern.compile("[\\P{L}&&\\D]*+\\d");
+    private static final String MONTH = Stream.of(Month.values())
+            .map(month -> month + "|" + month.name().substring(0, 3))
+            .collect(Collectors.joining("|", "\\b(?:", ")\\b\\.?"));
+
+    /** Besides dates and times in figures, the numbers of a footer that are surely no money. */
+    private static final Pattern NO_MONEY = Pattern.compile("(?i)(?:"
+            + String.join(
+                    "|",
+                    "(?:copyright|©|\\(c\\))\\h*(?:19|20)\\d\\d(?:\\h?[-–]\\h?20\\d\\d)?",
+                    "(?:\\b[0-3]?\\d\\h)?" + MONTH + "\\h(?:[0-3]?\\d,?\\h)?20\\d\\d",
+                    "\\bpage\\h\\d+(?:\\h?(?:of|/)\\h?\\d+)?",
+                    "\\b(?:UTC|GMT)[-+]\\d\\d?",
+                    "(?<![\\d.,])\\d[\\d,]*+\\h(?:rows|records|bids|wins)")
+            + ")(?![.,]?\\d)");
+
+    private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
 
     private Remarks() {}
 
+    /** For a row above the header, where titles often have the number of an invoice or an account. */
     static boolean mayHoldCharge(List<String> cells) {
         return cells.stream()
                 .flatMap(cell -> Stream.of(SEPARATOR.split(withoutDates(cell))))
@@ -43,11 +58,11 @@ final class Remarks {
                         FIGURE.matcher(text).matches() || MONEY.matcher(text).find());
     }
 
-    /** For a cell in the column of costs, where a misspelt number or a formula's error stands for an amount too. */
-    static boolean mayBeCost(String cell) {
-        return STARTS_AS_NUMBER.matcher(withoutDates(cell)).lookingAt()
-                || Numbers.isAmount(cell)
-                || Damage.ofId(cell) != null;
+    /** Under a table, where fees are added, any number may be one unless it is known to be something else. */
+    static boolean isFooter(List<String> cells) {
+        return cells.stream()
+                .map(cell -> NO_MONEY.matcher(withoutDates(cell)).replaceAll(""))
+                .noneMatch(DIGIT.asPredicate());
     }
 
     private static String withoutDates(String cell) {

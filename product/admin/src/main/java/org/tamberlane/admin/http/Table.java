@@ -71,6 +71,10 @@ public final class Table {
         this.out = csv ? CSV.createGenerator(stream) : JSON.createGenerator(stream);
     }
 
+    public boolean isCsv() {
+        return csv;
+    }
+
     /** Tells a spreadsheet that CSV is in UTF-8, which it would otherwise read in the encoding of its locale. */
     public Table byteOrderMark() throws IOException {
         if (csv) {

@@ -41,6 +41,8 @@ class BillTest {
                 "bid_id,cost/a,1.0000000000000002/b,1.9999999999999998/Total,3.0000000000000004",
                 "bid_id,cost/a,$4/a,-$1/a,$-1/a,($1.00)/=\"b\",$2.00 USD",
                 "bid_id,account,ctr,cost,note/a,Acme,1%,1/b,Acme,2%,2,,/Total,Acme,1.5%,3,--",
+                "bid_id,cost/a,1/b,2//© 2020-2027 Example/Made Jan 31 2027 10:15 UTC+1/2027-01-31T10:15:00Z/2 rows",
+                "bid_id,cost,impression_timestamp/a,1,x/impression_timestamp,bid_id,cost/x,b,2",
                 "Invoice 2027-01//Account,Acme 7/bid_id,cost/a,1/b,2"
             })
     void onlyBidsAreRead(String rows) throws IOException {
@@ -83,6 +85,23 @@ class BillTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "Service fee: 500",
+                "Service fee: 2000",
+                "Service fee: 12.5",
+                "Platform fee 500 usd",
+                "Surcharge: 20%",
+                "Total + 20%",
+                "Service fee,approx. 500",
+                "Fee for January 2027 is 40",
+                "手数料 ５００円"
+            })
+    void aFooterWithANumberThatCouldBeMoneyIsRefused(String footer) {
+        assertThatThrownBy(() -> read("bid_id,cost/a,1//" + footer)).hasMessageContaining("row 4: ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
                 "Total fees",
                 "Fees total",
                 "Total (tax)",
@@ -117,6 +136,8 @@ class BillTest {
             0,5 €;     | EUR | GBP
             EUR 0.5;   | EUR | USD
             0.5;EUR    | EUR | USD
+            0.5;Euro   | EUR | USD
+            0.5;US dollars | USD | EUR
             $0.5;      | USD | EUR
             US$0.5;    | USD | CAD
             $0.5;      | CAD | EUR

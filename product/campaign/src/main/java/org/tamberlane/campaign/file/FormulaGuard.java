@@ -18,6 +18,10 @@ public final class FormulaGuard {
         return cell.startsWith("'") && needsGuard(cell) ? cell.substring(1) : TextMarks.withoutFormula(cell);
     }
 
+    public static String mark(String text) {
+        return "=\"" + text.replace("\"", "\"\"") + "\"";
+    }
+
     /** Whether it is written as in {@code ="007"}, which says that the text is meant as it stands. */
     public static boolean isMarked(String cell) {
         return !TextMarks.withoutFormula(cell).equals(cell);

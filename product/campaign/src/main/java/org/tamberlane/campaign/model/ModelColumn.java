@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.tamberlane.campaign.Targeting.DeviceType;
 import org.tamberlane.campaign.file.FormulaGuard;
 import org.tamberlane.campaign.file.Numbers;
@@ -47,14 +48,28 @@ public enum ModelColumn {
 
     /** The {@link #value} of a file's cell. A key that a spreadsheet has rewritten would match nothing, so it is refused. */
     String read(String cell) {
+        // An export guards a key's mark, as it does any formula.
+        String unguarded = cell.startsWith("'=") ? cell.substring(1) : cell;
+        if (FormulaGuard.isMarked(unguarded)) {
+            return value(FormulaGuard.remove(unguarded));
+        }
         String text = TextMarks.hasApostrophe(cell) ? cell.substring(1) : FormulaGuard.remove(cell);
-        boolean isFreeText = this == DEAL || this == EXCHANGE || this == PROPERTY;
-        String damage = isFreeText && !FormulaGuard.isMarked(cell) ? Damage.ofKey(text) : null;
-        if (damage != null && !(this == PROPERTY && AS_LOGGED.matcher(text).matches())) {
+        String damage = damage(text);
+        if (damage != null) {
             throw new InvalidFieldException(
                     heading(), "'%.60s' %s, or write =\"ID\" if it is meant as it stands".formatted(text, damage));
         }
         return value(text);
+    }
+
+    /** Whether {@link #read} would refuse or change a stored key that has no mark. */
+    boolean needsMark(String key) {
+        return damage(key) != null || TextMarks.hasApostrophe(key) || FormulaGuard.isMarked(key);
+    }
+
+    private @Nullable String damage(String key) {
+        String damage = this == DEAL || this == EXCHANGE || this == PROPERTY ? Damage.ofKey(key) : null;
+        return damage != null && this == PROPERTY && AS_LOGGED.matcher(key).matches() ? null : damage;
     }
 
     /** The one spelling in which a cell is stored. A device type becomes its code. */

@@ -65,6 +65,11 @@ public final class ModelFile {
         }
     }
 
+    /** A stored key as a cell that is read back as the same, before {@link FormulaGuard#add}. */
+    public static String cell(ModelColumn column, String key) {
+        return column.needsMark(key) || TOTAL.matcher(key).matches() ? FormulaGuard.mark(key) : key;
+    }
+
     private static String heading(String cell) {
         return KNOWN.stream()
                 .filter(known -> CsvRows.bare(known).equals(CsvRows.bare(FormulaGuard.remove(cell))))
