@@ -1,3 +1,4 @@
+# Expected to fail: no leader in \d+ terms|the new leader did not last
 """Two nodes elect one leader when they lose the third, though one's disk takes 1 s to sync and the other's is quick.
 
 With --control both are quick.

@@ -75,7 +75,6 @@ public final class ShardGuard {
     private final Bystanders bystanders;
     private final Departure departure;
     private final Supplier<List<String>> peersWithADisk;
-    private final StretchedTimeouts timeouts;
     private final VoteRehearsal rehearsal;
     private final Poll poll;
     private final LogWrites writes;
@@ -131,9 +130,9 @@ public final class ShardGuard {
         this.files = new PromiseFiles(
                 folder, division.getRaftStorage().getMetadataFile().getMetadata(), disk, onFailure);
         files.installIn(division);
-        this.timeouts = new StretchedTimeouts(
-                division.properties(), division.getInfo(), strain, isCutOff, files::lastSync, files::slowSync);
-        timeouts.installIn(division);
+        new StretchedTimeouts(
+                        division.properties(), division.getInfo(), strain, isCutOff, files::lastSync, files::slowSync)
+                .installIn(division);
         this.rehearsal = new VoteRehearsal(division);
         this.elections = elections;
         this.voters = new Voters(division);
@@ -532,7 +531,7 @@ public final class ShardGuard {
                     ? refusal
                     : voteRequests.await(voteRequests.ask(request, peer)).orElse(refusal);
         }
-        if (files.wasVoteSlow() || timeouts.suspectsSlowVoters()) {
+        if (files.wasVoteSlow()) {
             RequestVoteReplyProto uncounted = askOnceSynced(request, peer).orElse(refusal);
             if (!uncounted.getServerReply().getSuccess()) {
                 return uncounted;

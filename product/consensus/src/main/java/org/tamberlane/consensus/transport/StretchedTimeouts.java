@@ -27,9 +27,6 @@ final class StretchedTimeouts implements DivisionProperties {
 
     private static final long MOST_REHEARSAL_MILLIS = 6_000;
 
-    /** Split votes seldom fail three terms in a row, so from this one on the voters' disks are the likelier cause. */
-    private static final int FIRST_TERM_FOR_SLOW_VOTERS = 4;
-
     private final DivisionProperties fixed;
     private final DivisionInfo info;
     private final Strain strain;
@@ -80,7 +77,11 @@ final class StretchedTimeouts implements DivisionProperties {
 
     @Override
     public TimeDuration maxRpcTimeout() {
-        long slackMillis = Math.max(strain.electionSlack(termsWithoutLeader()).toMillis(), voteMillis());
+        long term = info.getCurrentTerm();
+        long failed = info.getLeaderId() != null || isCutOff.getAsBoolean()
+                ? failedTerms.clear(term)
+                : failedTerms.countUpTo(term);
+        long slackMillis = Math.max(strain.electionSlack(failed).toMillis(), voteMillis());
         long rehearsalMillis = Math.max(rehearsalMillis(), rehearsalMillisOfShortest.get());
         rehearsalMillisOfShortest.remove();
         return fixed.maxRpcTimeout().add(slackMillis + rehearsalMillis, TimeUnit.MILLISECONDS);
@@ -96,22 +97,7 @@ final class StretchedTimeouts implements DivisionProperties {
         return fixed.rpcSlownessTimeout();
     }
 
-    /** Whether this is a candidate whose own disk may say nothing of its voters'. It then rehearses its votes too. */
-    boolean suspectsSlowVoters() {
-        return info.isCandidate() && termsWithoutLeader() >= FIRST_TERM_FOR_SLOW_VOTERS;
-    }
-
-    private long termsWithoutLeader() {
-        long term = info.getCurrentTerm();
-        return info.getLeaderId() != null || isCutOff.getAsBoolean()
-                ? failedTerms.clear(term)
-                : failedTerms.countUpTo(term);
-    }
-
     private long rehearsalMillis() {
-        if (suspectsSlowVoters()) {
-            return MOST_REHEARSAL_MILLIS;
-        }
         return info.getLeaderId() == null
                 ? Math.min(SYNCS_FOR_A_REHEARSED_VOTE * slowSync.get().toMillis(), MOST_REHEARSAL_MILLIS)
                 : 0;

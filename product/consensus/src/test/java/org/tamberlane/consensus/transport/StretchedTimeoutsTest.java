@@ -15,7 +15,6 @@ class StretchedTimeoutsTest {
     private long term;
     private RaftPeerId leader;
     private boolean isCutOff;
-    private boolean isCandidate;
     private Duration sync = Duration.ZERO;
 
     private final StretchedTimeouts timeouts = new StretchedTimeouts(
@@ -24,11 +23,7 @@ class StretchedTimeoutsTest {
                 case "maxRpcTimeoutMs" -> 900;
                 default -> TimeDuration.ONE_MILLISECOND.multiply(900);
             }),
-            fake(DivisionInfo.class, method -> switch (method) {
-                case "getLeaderId" -> leader;
-                case "isCandidate" -> isCandidate;
-                default -> term;
-            }),
+            fake(DivisionInfo.class, method -> method.equals("getLeaderId") ? leader : term),
             new Strain(0),
             () -> isCutOff,
             () -> sync,
@@ -62,20 +57,6 @@ class StretchedTimeoutsTest {
 
         assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(4_900);
         assertThat(timeouts.maxRpcTimeoutMs()).isEqualTo(5_900);
-    }
-
-    @Test
-    void soDoesThatOfACandidateWithAQuickDiskWhoseTermsKeepFailing() {
-        isCandidate = true;
-        longestAfterTerms(3);
-        assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(600);
-
-        longestAfterTerms(1);
-        assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(6_600);
-        assertThat(timeouts.suspectsSlowVoters()).isTrue();
-
-        leader = RaftPeerId.valueOf("a");
-        assertThat(timeouts.minRpcTimeoutMs()).isEqualTo(600);
     }
 
     @Test
