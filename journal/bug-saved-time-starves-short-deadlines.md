@@ -1,0 +1,18 @@
+# Saved time costs bids under short deadlines
+
+This is open. An independent tester, which was a model, found it in [the new rule for overload](overload-in-time.md).
+
+**How it showed.** `lab/measure/overload --https --gzip --connections 2400 --tmax 30` ran beside the default `default_tmax` of 80, so a bid had 18 ms. It measures the second and third second of an excess. These are medians and ranges of three runs on a crowded machine, with seeds 107317855 and, for 1.1, 376139437.
+
+| Load | 1.05 | 1.1 | 1.2 | 1.6 |
+|---|---|---|---|---|
+| Bids, %: `cfa92099` | 59 (48–103) | 57 (41–84) | 67 (46–75) | 72 (72–74) |
+| `ec0b13fa` | **29** (24–73) | **42** (24–47) | **30** (28–39) | 68 (43–79) |
+| p99, ms: `cfa92099` | 27 | 17 | 13 | 1,080 |
+| `ec0b13fa` | 19 | **38** | **44** | 14 |
+
+No bid was late, and every win was on record. A control with a `tmax` of 80 did not finish. The earlier runs with that `tmax` kept 94% at a load of 1 and 70% at 1.3.
+
+**The likely cause.** While a thread has saved time, it sheds only what may have waited for 45 ms. That age comes from `default_tmax`, since a request's own is not known until it is parsed. So the queue grows until requests miss their own deadline, and each is then parsed only to be declined. Saved time went from 0.5 s to 2 s. In the model of `SheddingTest`, at a load of 1.05 or 1.1, waits pass 20 ms for 1.7 s where they did for 0.4 s. The old build's bad half second was therefore mostly over before the measuring began.
+
+**What to try.** Let a request that is declined for its deadline end the saved time, or count as shedding. Neither was tried, since no time was left to measure it. Going back to 0.5 s would give up what the longer time gains in a failover. A `default_tmax` near the exchange's usual `tmax` should avoid the fault, which we did not run.
