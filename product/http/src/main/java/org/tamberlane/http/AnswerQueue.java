@@ -247,6 +247,13 @@ final class AnswerQueue implements Responder {
         return true;
     }
 
+    @Override
+    public void missedDeadline() {
+        if (worker().rations.hasQueue() && !connection.traffic.pipelines()) {
+            worker().shedding.servedTooLate();
+        }
+    }
+
     boolean withholds() {
         return withholds;
     }

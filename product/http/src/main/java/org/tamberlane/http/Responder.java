@@ -27,6 +27,9 @@ public interface Responder {
      */
     boolean shedIfOverloaded(long longestWaitNanos, double chance);
 
+    /** Says that this request was not shed, but had waited too long for a bid all the same. */
+    default void missedDeadline() {}
+
     void send(Answer answer);
 
     /**

@@ -122,6 +122,11 @@ public final class Shedding {
         return holds ? Verdict.WITHHOLD : Verdict.REFUSE;
     }
 
+    /** The request that was last served had a shorter deadline than its wait, so its time went to shedding too. */
+    public void servedTooLate() {
+        lastWasShed = true;
+    }
+
     /** How many withheld no-bids this turn may send. In a hold, that is only as far as it has room for their next requests. */
     public int releases() {
         return holds ? MOST_RELEASED * room() / TURN_REQUESTS : MOST_RELEASED;

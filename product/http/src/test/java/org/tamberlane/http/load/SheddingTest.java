@@ -24,6 +24,7 @@ class SheddingTest {
     private final long readNanos;
     private long sendNanos;
     private long mostAgeNanos = 45 * MILLIS;
+    private long deadlineNanos = Long.MAX_VALUE;
     private long roundTripNanos;
     private int connections = 9_000;
     private double[] chances = {0.4};
@@ -248,6 +249,18 @@ class SheddingTest {
         assertThat(lost).isLessThan(offered / 100);
     }
 
+    /** A request's own deadline is known only once it is read, so nothing sheds it for its age. */
+    @ParameterizedTest
+    @ValueSource(doubles = {1.05, 1.1, 1.2})
+    void savedTimeKeepsNoQueueThatOutlastsShortDeadlines(double load) {
+        deadlineNanos = 9 * MILLIS;
+        run(0.6, 3_000);
+        for (int second = 0; second < 3; second++) {
+            run(load, 1_000);
+            assertThat(bids / chances[0] * serveNanos / (1_000 * MILLIS)).isGreaterThan(second == 0 ? 0.65 : 0.85);
+        }
+    }
+
     @Test
     void theQueueOfALongPauseIsRefusedAtOnce() {
         run(0.7, 500);
@@ -302,7 +315,11 @@ class SheddingTest {
             switch (shedding.judge(now, now - polled > mostAgeNanos, chance)) {
                 case SERVE -> {
                     served++;
-                    bids += chance;
+                    if (now - polled - gathered * i / ready < deadlineNanos) {
+                        bids += chance;
+                    } else {
+                        shedding.servedTooLate();
+                    }
                     answerAfter(serveNanos);
                 }
                 case REFUSE -> {
