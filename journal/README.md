@@ -301,13 +301,20 @@ Read these first. The rest of the design follows from them.
 | Entry | Tells of |
 |---|---|
 | [checks-restored-with-format-10](checks-restored-with-format-10.md) | Which loosened checks are restored |
+| [ci-by-chance](ci-by-chance.md) | What could fail CI by chance |
+| [cost-of-a-start](cost-of-a-start.md) | What a bidder's start costs |
 | [each-call-fails](each-call-fails.md) | Failing each call at every node |
+| [every-feature-at-full-size](every-feature-at-full-size.md) | The whole job, with every feature |
 | [format-10](format-10.md) | Why these fixes have a format, and not a revision |
 | [kept-notices](kept-notices.md) | Where events and unverified wins wait |
+| [lost-region-at-60](lost-region-at-60.md) | A lost region, among bidders that are 60% busy |
 | [open-bugs-in-ci](open-bugs-in-ci.md) | CI runs the script of every open bug |
+| [overload-in-time](overload-in-time.md) | An overloaded thread answers in time again |
 | [proof-of-damage](proof-of-damage.md) | What a start may give up |
 | [rooms-for-edits](rooms-for-edits.md) | Which edits a full node refuses |
+| [small-bidders](small-bidders.md) | What a small bidder pays whatever its load |
 | [testers-of-format-10](testers-of-format-10.md) | What independent testers found while format 10 was made |
+| [tracing-late-bids](tracing-late-bids.md) | When did a late bid leave its machine? |
 | [waiting-for-lost-bidders](waiting-for-lost-bidders.md) | Whose money waits for a lost bidder |
 | [what-a-plan-relies-on](what-a-plan-relies-on.md) | What a plan relies on |
 

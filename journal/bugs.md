@@ -549,6 +549,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-awaited-time-backdates-events](bug-awaited-time-backdates-events.md) | While the ledger awaited its time, events were counted on the day of the outage |
 | [bug-backup-of-two-moments](bug-backup-of-two-moments.md) | A backup held each shard at another moment |
 | [bug-balancer-waits-for-names](bug-balancer-waits-for-names.md) | Slow name servers made the balancer drop a region, or keep a stopped bidder |
+| [bug-bid-without-a-margin](bug-bid-without-a-margin.md) | A bid with a short deadline kept no time for its own send |
 | [bug-bids-keep-old-date-after-confirm-time](bug-bids-keep-old-date-after-confirm-time.md) | Bids kept the old date for a moment after `confirm-time` had returned |
 | [bug-browser-signals-half-read](bug-browser-signals-half-read.md) | A browser's signals were half read |
 | [bug-busy-campaign-keeps-cuts-out](bug-busy-campaign-keeps-cuts-out.md) | Writes to one busy campaign got another's cut refused |
@@ -572,6 +573,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-files-read-in-four-ways](bug-files-read-in-four-ways.md) | A model took rounded ids, and `spend reconcile` passed wrong bills and refused right ones |
 | [bug-final-days-zero-takes-today](bug-final-days-zero-takes-today.md) | Zero prices for a final day's unpriced wins took the next day's budget |
 | [bug-first-write-fails-in-silence](bug-first-write-fails-in-silence.md) | A win's first write failed in silence |
+| [bug-footer-hides-a-fee](bug-footer-hides-a-fee.md) | A bill's footer hid a fee, and a model's export could not be imported |
 | [bug-full-bidder-loses-https-wins](bug-full-bidder-loses-https-wins.md) | A full bidder lost most wins that came on new HTTPS connections |
 | [bug-going-back-reopens-unnoted-leap](bug-going-back-reopens-unnoted-leap.md) | `confirm-time --back` reopened final days that an older release had skipped |
 | [bug-idle-shards-fill-heap](bug-idle-shards-fill-heap.md) | An idle ledger with many shards filled its heap |
@@ -586,7 +588,9 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-log-report-takes-unpriced-repeat](bug-log-report-takes-unpriced-repeat.md) | The manual's report from the auction log priced a win at its bid |
 | [bug-lookalike-advertiser-escapes-balance](bug-lookalike-advertiser-escapes-balance.md) | A sheet's `Acme` spent outside acme's balance |
 | [bug-lost-fingerprints-lift-caps](bug-lost-fingerprints-lift-caps.md) | Lost fingerprints let a fleet take another user key |
+| [bug-many-models-delay-start](bug-many-models-delay-start.md) | Each model added 0.1 s to a bidder's start |
 | [bug-mended-file-takes-others-money](bug-mended-file-takes-others-money.md) | One bidder's mended file got another bidder's timely wins written off |
+| [bug-midnight-starts-a-lease-storm](bug-midnight-starts-a-lease-storm.md) | Midnight stops 600 bidders, and starts a storm of leases |
 | [bug-modifiers-silence-all-campaigns](bug-modifiers-silence-all-campaigns.md) | A few hundred campaigns with many modifiers stopped every advertiser's bids |
 | [bug-old-form-overwrites-colleague](bug-old-form-overwrites-colleague.md) | An old form overwrote a colleague's end, name or labels |
 | [bug-old-receipts-delay-a-repeat](bug-old-receipts-delay-a-repeat.md) | A bidder that woke from a freeze throttled its own bids |
@@ -605,6 +609,7 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-reset-ends-balancer](bug-reset-ends-balancer.md) | A reset connection ended `steer.py` |
 | [bug-restore-drops-fees-of-zero-prices](bug-restore-drops-fees-of-zero-prices.md) | After a restore, wins at a price of zero lost their fees for good |
 | [bug-roll-takes-last-bidder](bug-roll-takes-last-bidder.md) | A roll could leave a region with nobody to take wins |
+| [bug-saved-time-starves-short-deadlines](bug-saved-time-starves-short-deadlines.md) | Saved time costs bids under short deadlines |
 | [bug-scans-of-a-store-missed-users](bug-scans-of-a-store-missed-users.md) | Scans of a Valkey or Redis missed users |
 | [bug-size-model-hides-other-size](bug-size-model-hides-other-size.md) | A model that priced out a creative's first size hid its others |
 | [bug-slow-erasure-undone-by-rebuild](bug-slow-erasure-undone-by-rebuild.md) | A rebuild undid part of a slow erasure |
@@ -613,12 +618,14 @@ One list sorted that release's known faults by cause, and each entry here tells 
 | [bug-stale-plan-undoes-confirmed-write](bug-stale-plan-undoes-confirmed-write.md) | A stale write got 200, and undid a confirmed one |
 | [bug-stale-stamp-refuses-timely-win](bug-stale-stamp-refuses-timely-win.md) | A timely win got 410 because its bidder had been cut off |
 | [bug-stalled-snapshot-rests-long](bug-stalled-snapshot-rests-long.md) | A stall during a snapshot put off the next for three times as long |
+| [bug-starved-start-opens-three-leases](bug-starved-start-opens-three-leases.md) | A starved bidder opened three leases as it started |
 | [bug-starved-thread-makes-garbage](bug-starved-thread-makes-garbage.md) | A starved request thread made garbage |
 | [bug-stop-on-small-disk-lifts-block](bug-stop-on-small-disk-lifts-block.md) | A stop on a nearly full disk dropped pixels and marked no audience |
+| [bug-ticket-outside-the-window](bug-ticket-outside-the-window.md) | A TLS ticket pushed a connection's first bid past the client's window |
 | [bug-token-takes-audience-that-another-names](bug-token-takes-audience-that-another-names.md) | A limited token made an audience that another advertiser's campaign named |
 | [bug-two-new-spellings-at-once](bug-two-new-spellings-at-once.md) | Two spellings of a new advertiser were both stored |
-| [bug-unprepared-day-takes-bids-past-midnight](bug-unprepared-day-takes-bids-past-midnight.md) | A campaign that could not prepare its midnight went on bidding for the old day |
 | [bug-unclaimed-wins-written-off](bug-unclaimed-wins-written-off.md) | Timely wins were written off though their bidder was back in time |
+| [bug-unprepared-day-takes-bids-past-midnight](bug-unprepared-day-takes-bids-past-midnight.md) | A campaign that could not prepare its midnight went on bidding for the old day |
 | [bug-version-lets-erased-member-back](bug-version-lets-erased-member-back.md) | A version did not keep an erased member out of a live audience |
 | [bug-vote-on-full-disk](bug-vote-on-full-disk.md) | A vote on a full disk cost a node its whole log |
 | [bug-waiting-wins-past-the-limit](bug-waiting-wins-past-the-limit.md) | Past 50,000 waiting wins, a final day's wins stayed written off |

@@ -127,3 +127,5 @@ A bidder's 66 µs were 42.6 on the request thread, 7.2 in the compilers, 6.1 on 
 
 All 5,786,333 wins were charged once, and no budget was passed. **The audit failed on one late bid in 105 M,** which took 83.3 ms of 80, in second 86, when the hosts withheld most. Three of the four runs have had one.
 A bid is sent by 50 ms or not at all, so this one spent over 33 ms after the kernel's last check. We take that for a virtual processor that stopped inside the send, which [nothing in a guest can prevent](limits-of-a-deadline.md), but no capture shows it. The run took 52 vCPU-hours.
+
+[The fifth run](every-feature-at-full-size.md#where-the-time-goes) stands beside those with every feature.
