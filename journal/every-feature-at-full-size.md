@@ -58,7 +58,7 @@ Each bidder now opens one lease as it starts, but changes broker once in the fir
 | At | Plain | Every feature |
 |---|---|---|
 | 1.2 M | Generators on slow hosts | **Profiles.** 14% of requests in A, and 25% in C, got no bid for want of one |
-| 1.8 M | All were answered, at 55 µs. 18% were late from when they were due, though the p99 inside the machines stayed at 12 ms | The generators, and in C the storm below |
+| 1.8 M | Nearly all were answered, at 55 µs. 18% were late from when they were due, though the p99 inside the machines stayed at 12 ms | The generators, and in C the storm below |
 | 2.4 M | The generators missed 42%. The bidders shed 0.01%, and the ledger took 3 cores | The same |
 
 A request waits 3 ms for a profile, and these tunnels take 2 or 3 when idle, so this network can't show what a real one would. But two things are ours.

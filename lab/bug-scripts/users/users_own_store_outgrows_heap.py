@@ -21,8 +21,8 @@ def check() -> str:
         fleet.api("PUT", "/v1/audiences/flood", {"advertiser": "acme", "member_ttl": "1d"})
         for file in range(10):
             ids = filler(100_000, f"f{file}")
-            is_answered = eventually(lambda: try_add(s, "flood", ids).status in (200, 507), 30)
-            require(is_answered, "a file was neither taken nor refused for want of room")
+            status = eventually(lambda: (said := try_add(s, "flood", ids).status) != 503 and said, 30)
+            require(status == 200 or (status == 507 and file > 0), f"file {file} got {status or 503}")
         eventually(lambda: not s.profiles.is_running(), 15)
         require(s.profiles.is_running(), f"the profiles node exited: {fleet.log(s.profiles)[-200:]}")
         said = fleet.client.call("GET", s.profiles.url + "/readyz").text.strip()
