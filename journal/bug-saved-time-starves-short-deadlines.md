@@ -19,3 +19,7 @@ No bid was late, and every win was on record. A control with a `tmax` of 80 did 
 We did not let one such request end the saved time, since one exchange with a short `tmax` would then take it from all. Going back to 0.5 s would give up what the longer time gains in a failover, and leave half a second of the fault.
 
 **The test.** `SheddingTest.savedTimeKeepsNoQueueThatOutlastsShortDeadlines` has a deadline of 9 ms, at loads of 1.05 to 1.2. In its three seconds, bids were 5 to 18%, none, and 82 to 91% of capacity. Now they are 69 to 77%, and then 88 to 97%.
+
+On a real bidder at a load of 1.1, in three runs each, bids rose from 16% (16–46) to 78% (63–86), and no bid was late.
+
+**Our first try** counted every such request. A second reader, also a model, showed that those which never had any time, through a tiny `tmax` or a long way, then took the saved time from healthy ones: with half of that kind, its model shed 1.6% in place of 0.2%. Now they don't count, nor does one that waited for a profile. `RouterTest` has the first case. The real runs were made before this change.

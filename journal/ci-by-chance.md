@@ -20,3 +20,8 @@ A failed script now prints the last lines that its nodes logged, and the summary
 - **Hyperthreads.** This virtual machine shows one thread for each core, so the runner can't tell which share one.
 - **Three idle scripts** may run on any processor. They start with the run, while the other jobs are starting too.
 - **The schedule has little waste.** The timed jobs alone keep the 32 processors for 1,858 of those 2,061 s. Less would need fewer processors for timed jobs, and so thinner margins.
+
+## The balancer's script did not wait for new weights
+
+The next whole run had one failure in 7,614 tests, in `wire_weights`: a bidder with room had ended connections. The script was wrong. It went from two full bidders to two even ones, and waited for the balancer to show that, but both states look alike. So `steer.py` could still hold one old weight beside one new one, and rightly tell that bidder to give up connections that the script had just opened.
+It now passes through a third state, which shows that both weights were read. No limit changed. A reader who did not write this, a model, delayed one bidder's checks: the old script then failed twice of two with that message, and the new one passed twice. It found no such race in the other parts.

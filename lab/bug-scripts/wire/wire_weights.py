@@ -122,6 +122,8 @@ class Trial:
         require(not self.use_pool(), "a connection was ended")
 
     def a_full_bidder_gives_up_its_connections(self) -> None:
+        # Two full bidders look just like two even ones, so this step shows that the balancer has read both new weights.
+        self.weigh([900, 300], [10, 3], ["0", None])
         self.weigh([500, 500], [1, 1], ["0", "0"])
         _, before = self.open_pool()
         began, ended = time.monotonic(), Counter[int]()

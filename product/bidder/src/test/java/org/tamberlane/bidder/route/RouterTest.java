@@ -303,6 +303,15 @@ class RouterTest {
         var late = new Client();
         late.arrivalNanos -= 60_000 * MILLIS;
         assertThat(post(URL, "", BODY, late).status).isEqualTo(204);
+        assertThat(late.missedDeadline).isTrue();
+    }
+
+    @Test
+    void blamesNoQueueForARequestThatNeverHadTime() throws Exception {
+        var far = new Client();
+        far.roundTripNanos = 60_000 * MILLIS;
+        assertThat(post(URL, "", BODY, far).status).isEqualTo(204);
+        assertThat(far.missedDeadline).isFalse();
     }
 
     @Test
@@ -425,6 +434,7 @@ class RouterTest {
         long roundTripNanos;
         boolean takesBids = true;
         long deadlineNanos;
+        boolean missedDeadline;
         int status;
         String body;
 
@@ -455,6 +465,11 @@ class RouterTest {
 
         @Override
         public void allow(long nanos) {}
+
+        @Override
+        public void missedDeadline() {
+            missedDeadline = true;
+        }
 
         @Override
         public boolean shedIfOverloaded(long longestWaitNanos, double chance) {
